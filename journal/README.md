@@ -91,6 +91,7 @@ since changed, which [Plain names](names.md) translates.
 - [An archive describes itself](an-archive-describes-itself.md)
 - [A 404 asks how far the chain has got, and not what time it is](how-far-the-chain-has-got.md)
 - [Puts that outlive a connection and a process](durable-puts.md)
+- [One owner for a put](one-owner-for-a-put.md)
 - [Namespaces are empty entries in the table](namespaces.md)
 - [The own chain says what was published, and sources only prove it](sources.md)
 - [Gets of new blobs come from what the audit has just read](hot-gets.md)

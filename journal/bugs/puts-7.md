@@ -6,7 +6,7 @@
 
 **Fix.** A follower is offered only for the slot that its predecessor is offered for, so a whole line goes into one blob. None of 45 failed, and the slowest took three slots (real). A large put that the chain's own payloads leave no room for now fails if it holds up its line, once builders have said so for ten slots.
 
-**Failed first.** Builders refused such a put with a new status, and three refusals failed it. A tester pointed out that a busy spell of eight slots would then fail a put, and that older gateways take an unknown status for an outage.
+**Failed first.** Builders refused such a put with a new status, and three refusals failed it. See [puts-14](puts-14.md). Older gateways would also have taken that status for an outage.
 
 **Test.** `a_line_keeps_up_where_decisions_come_late` and `a_put_that_never_fits_does_not_hold_up_its_line`.
 

@@ -17,7 +17,7 @@ use larkspur_rollup::bundle::Payload;
 use larkspur_rollup::commitment::Place;
 use larkspur_rollup::namespace::PutId;
 use larkspur_wire::Time;
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout};
 
 pub(crate) use self::outcomes::Outcomes;
 pub use self::status::PutStatus;
@@ -32,6 +32,8 @@ use crate::ticket::SHARES;
 
 /// How long a client waits for the disk, and how long for the archive.
 const TIMEOUT: Duration = Duration::from_secs(30);
+/// The pause before a put that could have passed its client's earlier ones is tried again.
+const TURN_RETRY_AFTER: Duration = Duration::from_secs(1);
 
 /// What is known of earlier puts of a payload.
 enum Past {
@@ -44,6 +46,23 @@ enum Past {
 impl Gateway {
     /// Returns once `payload` is on this gateway's disk, unless a recent blob has it already.
     pub async fn put_durably(
+        &self,
+        client: &Client,
+        payload: Payload,
+    ) -> Result<PutStatus, PutRefusal> {
+        let give_up = Instant::now() + self.admission.patience;
+        loop {
+            match Box::pin(self.try_to_queue(client, payload.clone())).await {
+                // That ends once the payload is published, or the client's line is.
+                Err(PutRefusal::OutOfTurn) if Instant::now() + TURN_RETRY_AFTER < give_up => {
+                    sleep(TURN_RETRY_AFTER).await
+                }
+                answer => return answer,
+            }
+        }
+    }
+
+    async fn try_to_queue(
         &self,
         client: &Client,
         payload: Payload,

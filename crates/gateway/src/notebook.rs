@@ -15,10 +15,10 @@
 //! | `probe` | nothing of use: it is written in each slot, to find out whether that works |
 //!
 //! Invariants:
-//! - A note stays dirty until it has been written. [`Notebook::keep_saving`] tries again until then.
+//! - A note stays dirty until it has been written. `Notebook::keep_saving` tries again until then.
 //! - A read that fails is an error, and never an empty file.
 //!
-//! Whatever rests on a note waits for [`Note::saved`]. So a gateway that cannot write its notes makes
+//! Whatever rests on a note waits for `Note::saved`. So a gateway that cannot write its notes makes
 //! no offer and confirms no put, and says so at `/health`. It still answers gets.
 
 mod files;

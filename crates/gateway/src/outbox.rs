@@ -17,7 +17,7 @@ use larkspur_wire::Time;
 
 use crate::admission::ClientId;
 use crate::refusal::PutRefusal;
-use crate::ticket::Ticket;
+use crate::ticket::{SERIAL_MIN, Ticket};
 
 /// How far a durable put has come.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -240,6 +240,6 @@ impl Outbox {
     }
 
     fn next_serial(&self, now: Time) -> u64 {
-        now.0.max(self.last_serial + 1)
+        now.0.max(self.last_serial + 1).max(SERIAL_MIN)
     }
 }

@@ -158,7 +158,7 @@ impl Run {
         let (key, known) = (rng.random_range(0..GATEWAY_OF.len()), &mut known[number]);
         *known.tries.entry(key).or_default() += 1;
         known.last_step = self.step;
-        let (payload, is_first) = (known.payload.clone(), known.tries[&key] == 1);
+        let payload = known.payload.clone();
         let life = self.hosts[GATEWAY_OF[key]].life.as_mut().unwrap();
         let (gateway, client) = (life.gateway.clone(), life.clients[key].clone());
         let patience = self.world.network.timing.slot().mul_f64(rng.random_range(0.0..3.0));
@@ -171,6 +171,7 @@ impl Run {
                 let mut model = shared.lock();
                 model.known[number].is_acknowledged = true;
                 model.known[number].hear(Some(&status));
+                let is_first = model.known[number].tries[&key] == 1;
                 let is_queued = matches!(status, PutStatus::Queued { .. });
                 model.lines[key].extend((is_first && is_queued).then_some(number));
             }
