@@ -141,10 +141,13 @@ impl Blob {
         // From here on no later origin can be declared, so this is the time to look for one.
         let is_answered_for =
             || async { Ok::<_, ArchiveError>(self.ledger.origin().await? <= slot) };
-        if !*self.recorded.get_or_try_init(is_answered_for).await? {
+        let (is_answered_for, ()) = tokio::try_join!(
+            self.recorded.get_or_try_init(is_answered_for),
+            archive.keep_earlier_slot(payload.digest, slot)
+        )?;
+        if !is_answered_for {
             return Ok(false);
         }
-        archive.keep_earlier_slot(payload.digest, slot).await?;
         archive.put_slot_of(payload.digest, slot).await?;
         // This comes last, or a check that ran meanwhile would take the rest for lost.
         archive.put_receipt(slot, Receipt::Payload(payload.digest)).await?;
