@@ -83,6 +83,7 @@ chain.jwt_secret_file = "jwt.hex"
 link = {{ listen = "127.0.0.1:{self.link}", up_mbit = {self.up_mbit}, down_mbit = 1000 }}
 discovery = {{ listen = "127.0.0.1:{self.discovery}", boot = {json.dumps(self.net.boot)} }}
 http.listen = "127.0.0.1:{self.port}"
+gateway.open = true
 gateway.enabled = {json.dumps(self.role == "node")}
 """)
         self._spawn("larkspur", self.net.larkspur, self.role, "--config", "node.toml")

@@ -4,12 +4,13 @@
 So it did with a kept-alive `upstream`, and with the usual headers for WebSockets. The guide said that it answers 401 behind any proxy but one that only copies TCP.
 With HTTP/1.0, a kept `Host` or `X-Forwarded-For`, all six routes that were tried gave 401.
 
-**Cause.** A proxy is [known by its signs](../safe-defaults.md#small-puts-and-a-proxy-on-the-same-host). This one rewrites `Host` to the gateway's own address and adds nothing,
+**Cause.** A proxy was [known by its signs](../safe-defaults.md#small-puts-and-a-proxy-on-the-same-host). This one rewrites `Host` to the gateway's own address and adds nothing,
 so its call is the same as a local client's.
 
-**Open.** No rule on headers can tell the two apart. To demand keys or `gateway.open` on loopback too would close it, and would stop every local gateway that follows the released guide.
-The guide now says to give keys to any gateway behind a proxy.
+**Fix.** No rule on headers can tell the two apart, so that guessing is gone. A gateway starts only with API keys or `gateway.open = true`, on loopback too. The devnet and `larkspur join` write that setting. A reload that finds it gone closes the gateway.
 
-**Test.** `signless_proxy` in `tests/operator_cases` is expected to fail. `unsafe_gateway_settings` has the proxies that are noticed.
+**Test.** `signless_proxy` in `tests/operator_cases`.
+
+**Cost.** A local gateway without keys needs one more line before it is upgraded. So does a validator with such a gateway, which otherwise does not start.
 
 **Found by.** An independent check.

@@ -16,7 +16,7 @@ builder.start()
 boot = about(builder.port)["record"]
 nodes = [Member(f"node{number}", by_hand.configure(f"node{number}", number, SIZE, boot)) for number in range(SIZE)]
 gateway, restarted = nodes[:2]
-gateway.add_config("[gateway]\nenabled = true\n")
+gateway.add_config("[gateway]\nenabled = true\nopen = true\n")
 each(Member.start, nodes)
 urls = [f"http://127.0.0.1:{member.port}" for member in [builder, *nodes]]
 command = [sys.executable, "-u", CLIENT, "--slots", "100", "--jwt-secret", folder / "jwt.hex", "--builder", *urls]

@@ -1,14 +1,24 @@
-"""A gateway without keys stands behind an nginx that speaks HTTP/1.1 and adds no header. It must let nobody in."""
-# known bug outside-8: FAILED: the proxied call gets 401 (it got 400)
+"""A gateway on loopback stands behind an nginx whose calls look like local ones. It lets in only whom it is told to."""
 
 import by_hand
 from fleet import Member
-from harness import call, check, folder, free_port, need, passed, spawn, wait_for
+from harness import LARKSPURD, call, check, folder, free_port, need, passed, spawn, start, wait_for
+from keyed import reload
 
 need("nginx")
 
 settings = by_hand.configure_gateway("gateway", 6, [free_port()], 'location = "archive"')
 gateway, port = Member("gateway", settings, "gateway"), free_port()
+config = folder / "gateway.toml"
+opened = "log.json = true\n" + config.read_text()
+unset = opened.replace("gateway.open = true\n", "")
+config.write_text(unset)
+process = start("keyless", "gateway", "--config", config, program=LARKSPURD)
+wait_for("a gateway without keys has started or ended", lambda: gateway.health() or process.poll() is not None)
+said = (folder / "keyless.log").read_text()
+check(process.poll() == 2 and "gateway.clients" in said and "gateway.open" in said, f"it refuses to start: {said}")
+
+config.write_text(opened)
 gateway.start()
 paths = "".join(f"{kind}_temp_path tmp;" for kind in ("client_body", "proxy", "fastcgi", "uwsgi", "scgi"))
 location = f"location / {{ proxy_pass http://127.0.0.1:{gateway.port}; proxy_http_version 1.1; }}"
@@ -19,6 +29,7 @@ location = f"location / {{ proxy_pass http://127.0.0.1:{gateway.port}; proxy_htt
 spawn(["nginx", "-p", folder, "-e", "stderr", "-c", folder / "nginx.conf"])
 wait_for("nginx is up", (folder / "nginx.pid").exists)
 # Only a caller who has been let in learns that the commitment is malformed.
-status, _ = call(port, "/get/malformed", headers={"Host": "gateway.example"})
-check(status == 401, f"the proxied call gets 401 (it got {status})")
+check(call(port, "/get/malformed")[0] == 400, "with `gateway.open` the proxied call is let in")
+reload(gateway, "gateway.clients", unset)
+check(call(port, "/get/malformed")[0] == 401, "and once that is taken back, it gets 401")
 passed()

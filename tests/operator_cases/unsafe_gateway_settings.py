@@ -1,16 +1,11 @@
-"""A gateway does not start on a folder that is in use, nor where API keys would reach it in the clear.
-
-Without keys it serves nobody through a proxy on its own host, unless it is told to.
-"""
+"""A gateway does not start on a folder that is in use, nor where API keys would reach it in the clear."""
 
 import os
 import subprocess
 
 import by_hand
 from fleet import Member, lone_node
-from harness import LARKSPURD, call, check, folder, free_port, need, passed, spawn, wait_for
-
-need("nginx")
+from harness import LARKSPURD, call, check, folder, free_port, passed
 
 
 def gateway(name: str, *changes: tuple[str, str]) -> Member:
@@ -48,29 +43,4 @@ PROXIED = ("http.listen", "http.plaintext = true\nhttp.listen")
 for member in gateway("loopback", KEYS), gateway("proxied", KEYS, PUBLIC, PROXIED):
     member.start()
     check(call(member.port, "/put", b"batch")[0] == 401, f"{member.name}: it starts, and wants a key")
-
-opened = gateway("opened", ("gateway.nodes", "gateway.open = true\ngateway.nodes"))
-opened.start()
-PROXY_SETTINGS = [
-    "",
-    "proxy_http_version 1.1; proxy_set_header X-Forwarded-For $remote_addr;",
-    "proxy_http_version 1.1; proxy_set_header Host gateway.example;",
-]
-proxies = {free_port(): (member, settings) for member in (second, opened) for settings in PROXY_SETTINGS}
-paths = "".join(f"{kind}_temp_path tmp;" for kind in ("client_body", "proxy", "fastcgi", "uwsgi", "scgi"))
-servers = "".join(
-    f"server {{ listen 127.0.0.1:{port}; location / {{ proxy_pass http://127.0.0.1:{member.port}; {settings} }} }}"
-    for port, (member, settings) in proxies.items()
-)
-(folder / "nginx.conf").write_text(
-    f"daemon off; master_process off; pid nginx.pid; events {{}} http {{ access_log off; {paths} {servers} }}"
-)
-spawn(["nginx", "-p", folder, "-e", "stderr", "-c", folder / "nginx.conf"])
-wait_for("nginx is up", (folder / "nginx.pid").exists)
-# Only a caller who has been let in learns that the commitment is malformed.
-check(call(second.port, "/get/malformed")[0] == 400, "a gateway without keys lets in a direct call")
-for port, (member, settings) in proxies.items():
-    status, answer = call(port, "/get/malformed")
-    is_right = status == 400 if member is opened else status == 401 and b"gateway.open" in answer
-    check(is_right, f"{member.name}: {status} through nginx with {settings or 'no settings'}")
 passed()

@@ -46,6 +46,7 @@ def configure_gateway(name, nodes, node_ports, archive):
 key_file = "{name}.key"
 data_dir = "{name}.data"
 http.listen = "127.0.0.1:{http_port}"
+gateway.open = true
 gateway.nodes = {json.dumps([f"http://127.0.0.1:{port}" for port in node_ports])}
 {network(nodes)}
 [archive]

@@ -114,7 +114,8 @@ class Fleet:
             config.write_text(settings + config.read_text())
         self.gateways = self.nodes[:gateways]
         for gateway in self.gateways:
-            gateway.add_config(f'\n[archive]\nlocation = "{gateway.archive.name}"\n[gateway]\nenabled = true\n')
+            gateway.add_config(f'\n[archive]\nlocation = "{gateway.archive.name}"\n')
+            gateway.add_config("[gateway]\nenabled = true\nopen = true\n")
         each(Member.start, self.nodes)
         running = [node.api for node in self.nodes]
         self.chain = FaultyChain(self.builder.api, running, running + [Absent(size + 1 + n) for n in range(absent)])

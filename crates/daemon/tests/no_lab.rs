@@ -44,6 +44,7 @@ fn the_daemon_refuses_to_follow_a_development_chain() {
         network = {{ chain = "0x{}", grid = 512, committee = 400, samples = 75 }}
         chain.dev = "127.0.0.1:1"
         http.listen = "127.0.0.1:0"
+        gateway.open = true
         gateway.nodes = ["127.0.0.1:1"]"#,
         "00".repeat(32)
     );

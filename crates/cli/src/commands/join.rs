@@ -77,6 +77,8 @@ fn configure(arguments: &Arguments) -> Outcome<Config> {
     // The devnet's own gateway has `HTTP_PORT`, and a user may run both kinds of newcomer beside it.
     let usual_port = HTTP_PORT + if arguments.gateway_only { 2 } else { 1 };
     config.http.listen.set_port(arguments.http_port.unwrap_or(usual_port));
+    // It listens on loopback, and a devnet's blobs are worth nothing.
+    config.gateway.open = arguments.gateway || arguments.gateway_only;
     if arguments.gateway_only {
         config.gateway.nodes = arguments.remote.node.iter().cloned().map(Into::into).collect();
         return Ok(config);

@@ -1,5 +1,4 @@
-//! Who may use a gateway: the holders of its API keys, or if it has none, callers on its own host.
-//! Only `gateway.open` lets in anybody.
+//! Who may use a gateway: the holders of its API keys, or anybody if it has none and `gateway.open` is set.
 //!
 //! A key travels as a bearer token, or as the password of basic authentication. The second form
 //! is for clients that take only a URL, as the OP Stack's do: `https://rollup:KEY@host`. A client
@@ -24,7 +23,6 @@ use larkspur_text::json::Hex;
 use parking_lot::RwLock;
 
 use super::jwt;
-use super::proxied::is_proxied;
 
 /// Tells apart clients that share an address on an open gateway.
 const CLIENT_HEADER: &str = "larkspur-client";
@@ -33,13 +31,11 @@ const CLIENT_HEADER: &str = "larkspur-client";
 #[derive(Default)]
 pub(crate) struct ApiKeys {
     clients: HashMap<Party, (Client, Pass)>,
-    /// The pass of those who come while there has never been a key.
+    /// The pass of those who come while it is open.
     keyless: Pass,
     /// The keys themselves. A token does not say which has signed it, so each is tried.
     secrets: Vec<[u8; 32]>,
-    /// Whether there has ever been a key. To revoke the last one must not let everybody in.
-    is_closed: bool,
-    /// Whether calls through a proxy are served too, while there has never been a key.
+    /// Whether anybody is served. A reload never sets it: to revoke the last key must not let everybody in.
     is_open: bool,
 }
 
@@ -52,7 +48,7 @@ impl ApiKeys {
     /// Lets the holder of `key` in. False if the key is somebody else's already.
     pub fn add(&mut self, key: &[u8; 32], name: &str, quota: Option<Quota>) -> bool {
         let client = Client { party: holder(key), name: name.into(), quota: quota.map(Arc::new) };
-        self.is_closed = true;
+        self.is_open = false;
         self.secrets.push(*key);
         self.clients.insert(client.party, (client, Pass::default())).is_none()
     }
@@ -68,14 +64,14 @@ impl ApiKeys {
                 client.quota = old.quota;
             }
         }
-        if self.is_closed || new.is_closed {
-            *self = Self { is_closed: true, ..new };
+        if !(self.is_open && new.is_open) {
+            *self = Self { is_open: false, ..new };
         }
     }
 
     /// `client` with its present name and quota, unless its key has been revoked.
     pub fn renew(&self, client: &Client) -> Option<Client> {
-        if self.is_closed {
+        if !self.is_open {
             Some(self.clients.get(&client.party)?.0.clone())
         } else {
             Some(client.clone())
@@ -85,7 +81,7 @@ impl ApiKeys {
     /// Lets in the client that has made `request`, and tells its connection whose it is.
     fn admit(&self, caller: &Caller, request: &Request) -> Result<Client, Problem> {
         let text = |name| request.headers().get(name).and_then(|value| value.to_str().ok());
-        if self.is_closed {
+        if !self.is_open {
             let client =
                 text(header::AUTHORIZATION.as_str()).and_then(|shown| self.identify(shown));
             let message = "this call needs one of the gateway's API keys";
@@ -93,12 +89,6 @@ impl ApiKeys {
                 client.ok_or_else(|| Problem::new(StatusCode::UNAUTHORIZED, message))?;
             caller.connection.identify(client.party, pass);
             return Ok(client.clone());
-        }
-        if !self.is_open && is_proxied(request) {
-            let message = "this gateway has no API keys, so it serves only direct calls to a loopback \
-                           address; list `gateway.clients`, or set `gateway.open = true` if a proxy \
-                           decides who may call";
-            return Err(Problem::new(StatusCode::UNAUTHORIZED, message));
         }
         let name = text(CLIENT_HEADER).unwrap_or_default().into();
         let party = Party::at(caller.connection.peer);

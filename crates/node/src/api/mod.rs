@@ -29,7 +29,6 @@ mod nitro;
 mod notices;
 pub(crate) mod page;
 mod payloads;
-mod proxied;
 pub(crate) mod public;
 pub(crate) mod session;
 mod settlement;

@@ -1,8 +1,8 @@
 //! Turns a configuration into who may use each TCP port.
 //!
-//! A port with no keys serves anybody. That is allowed on loopback, and elsewhere only with
-//! `open = true`, so that nobody gives the blobs away by forgetting a line. In the same way, keys are
-//! taken without TLS only on loopback, or with `plaintext = true`.
+//! A port with no keys serves anybody. That needs `open = true`, so that nobody gives the blobs away
+//! by forgetting a line. A gateway needs it even on loopback, where a proxy's calls look like any
+//! others. Keys are taken without TLS only on loopback, or with `plaintext = true`.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -40,6 +40,10 @@ pub(super) fn tls(config: &Config) -> Result<Option<TlsAcceptor>, InvalidSetting
 
 /// The API keys of a gateway's clients. A reload takes up those that the configuration then lists.
 pub(super) fn api_keys(config: &Config) -> Result<Arc<RwLock<ApiKeys>>, InvalidSetting> {
+    let Gateway { enabled, clients, open, .. } = &config.gateway;
+    if *enabled && clients.is_empty() {
+        may_be_open("gateway.clients", config.http.listen, *open)?;
+    }
     let keys = Arc::new(RwLock::new(read_api_keys(&config.gateway, &config.http)?));
     if config.gateway.enabled {
         // The port stays as it is, and so does the rule on whether keys may cross it.
@@ -47,7 +51,7 @@ pub(super) fn api_keys(config: &Config) -> Result<Arc<RwLock<ApiKeys>>, InvalidS
         reload::register(config, "gateway.clients", move |new| {
             let gateway = Gateway { enabled: true, ..new.gateway.clone() };
             // No key at all is no mistake here: it lets nobody in who was not before.
-            let listed = read_api_keys(&Gateway { open: true, ..gateway }, &http)?;
+            let listed = read_api_keys(&gateway, &http)?;
             keys.write().replace(listed);
             Ok(())
         });
@@ -56,9 +60,6 @@ pub(super) fn api_keys(config: &Config) -> Result<Arc<RwLock<ApiKeys>>, InvalidS
 }
 
 fn read_api_keys(gateway: &Gateway, http: &Http) -> Result<ApiKeys, InvalidSetting> {
-    if gateway.enabled && gateway.clients.is_empty() {
-        may_be_open("gateway.clients", http.listen, gateway.open)?;
-    }
     let is_private = http.tls.is_some() || http.listen.ip().is_loopback();
     if gateway.enabled && !gateway.clients.is_empty() && !is_private && !http.plaintext {
         let problem = format!(
@@ -88,7 +89,8 @@ fn read_api_keys(gateway: &Gateway, http: &Http) -> Result<ApiKeys, InvalidSetti
 /// The gateways whose offers a builder takes at `address`.
 pub(super) fn gateways(builder: &Builder, address: SocketAddr) -> Result<Gateways, InvalidSetting> {
     if builder.gateways.is_empty() {
-        return may_be_open("builder.gateways", address, builder.open).map(|()| Gateways::Any);
+        let is_open = builder.open || address.ip().is_loopback();
+        return may_be_open("builder.gateways", address, is_open).map(|()| Gateways::Any);
     }
     Ok(listed(builder))
 }
@@ -113,9 +115,13 @@ pub(super) fn reload_gateways(config: &Config, offers: Arc<OfferServer>) {
 }
 
 fn may_be_open(list: &str, address: SocketAddr, is_open: bool) -> Result<(), InvalidSetting> {
-    if is_open || address.ip().is_loopback() {
+    if is_open {
         return Ok(());
     }
-    let problem = format!("is empty, so anybody who reaches {address} could fill the blobs");
-    Err(InvalidSetting::new(list, problem + "; list some, or set `open = true` beside it"))
+    let table = list.split('.').next().unwrap_or_default();
+    let problem = format!(
+        "is empty, so anybody who reaches {address} could fill the blobs; list some, or set \
+         `{table}.open = true`"
+    );
+    Err(InvalidSetting::new(list, problem))
 }

@@ -201,7 +201,7 @@ pub struct Gateway {
     pub keccak_bytes_max: usize,
     /// The most data in a frame that is taken from an OP Stack batcher. Other payloads have no such limit.
     pub frame_bytes_max: usize,
-    /// Whether to serve anybody, with no API key, through a proxy or on an address off loopback.
+    /// Whether to serve anybody, with no API key. A gateway needs this or `clients`, even on loopback.
     ///
     /// Clients then need no secret. That gain was not measured. It is off because anybody who
     /// reaches the port could fill the blobs and the archive. Turn it on only behind something else
