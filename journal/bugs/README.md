@@ -8,6 +8,13 @@ One file for each bug since 2bef8d9: how it showed, its cause, the fix or what w
 | `verdict-N` | A wrong "available", and a committee that is late |
 | `custody-N` | Holding, handing on, repair, confirmation and reading |
 | `gateway-N` | Puts, gets, the ledger and the archive |
+| `archive-N`, `puts-N` | The same, since bb811bb2 |
+| `settlement-N` | Signers, the relay and Nitro |
+| `clients-N` | The clients, the page and the examples |
+| `ports-N` | Rationing, secrets and reloads |
+| `health-N`, `unit-N` | Health, the doctor and the systemd unit |
+| `deadline-N` | The committee's deadline, and the builder's fallback |
+| `open-N` | What bb811bb2's documents admitted, and its known issues left out |
 | `proofs-N` | The three checkers, the light client and `get` |
 | `runtime-N` | The verdict log, signing, health and the example chain |
 | `clock-N` | Clocks that are set, and hosts that are suspended |
@@ -29,14 +36,10 @@ These are suspicions from reading, or things seen once. None has a test that fai
 - A builder learns a long line's order only from a round of its offers ([storm-5](storm-5.md)). Where each slot has another builder, a backlog of over five blobs may still drain slowly (by reading). Gateways would have to offer each line in order.
 - A permanent UPnP mapping stays behind when the node's local address changes.
 - A burst of junk of which a member receives under 80 Mbit/s, and under a third of its link, can still [put its stream off](../attacks-by-running.md#junk-at-the-committee) for four times its length, if it makes a queue and colluders make the slot look healthy. That takes junk at a neighbour or a closed port behind the same link (by reading).
-- A boot node's report of how far the chain has got is taken on the strength of its discv5 session, which can name any ID. Somebody on the path could forge a report that is behind. A signature by the record's key would close that.
-- In the network of `columns_that_nobody_has_do_not_crowd_out_the_rest_of_their_band`, where half of the columns are left and one node has each, 8 of 200 reads in a row time out after 24 s, with silence trusted or not (a story).
-  Each had got only a few cells of one column of the last band from its keeper. The test makes one read, which passes. The cause was not traced.
 - With 272 validators and views of 90%, one member in 230 failed a window in which it heard no noes (real, on a busy machine). So small a network has little room: in the model of one member, with 60% silent and 1% loss, 989 of 1,000 pass in that view, and 994 in one of 96%. It may be [verdict-21](verdict-21.md).
 - A stranger may be able to fill the kernel's table of neighbours. That table belongs to the whole machine, so it was not tried on a shared one.
 - Dead neighbours do slow discovery. Under 5 Mbit/s that were forged from its subnet, a node answered 9 of 30 questions, and all 30 if they were forged from another (real). Its memory stayed flat,
   and it answered again 4 s after. A stranger with a handshake does the same more cheaply, which [SECURITY.md](../../SECURITY.md#what-is-not-covered) states, so no fix was made.
-- The JWT secret, API keys and the TLS key are read whatever their files' modes, since other programs share them. The guides now make all that they create private.
 - A restart within a slot is no way to learn a node's samples: the lab's `sampled` now compares its draws, and they are independent (simulated). It is one more
   try at the chance of 1e-9, and to repeat the first draw would be worse, since peers have seen that.
 - After a restart and an empty join, a node and a gateway take the announcement of a slot that an earlier decision skipped, and then give that decision 409 (real). That is no bug: the client has contradicted itself, and a new
@@ -49,8 +52,6 @@ These are suspicions from reading, or things seen once. None has a test that fai
 - Repeated requests for a blob that comes only in part may make later slots "unconfirmed" beside `confirm = "always"` ([custody-49](custody-49.md)).
 - `confirm = "always"` seems to skip a slot that had begun before a restart.
 - A tester's 256 processes gave no `handover` event in six minutes, on overloaded cores, though the blob was handed on. The event has been seen only in virtual time.
-- If the note's tmpfs turns read-only, a slot can neither be barred nor the note removed, so the old tenure may survive.
 - Neither a node nor `doctor` warns of a stock kernel's small socket buffers. The ground `silence` has not been tried with those.
 - A handshake that is sent blind, with a valid record, costs a signature check that discovery's meter may not count.
-- The example chain logs that it failed to append to its engine's log while it catches up. A vote that is not logged could be contradicted after a crash.
 - A proxy that passes `/v1/peers` but not `/v1/node` should stop a gateway's 404s since [clock-10](clock-10.md).
