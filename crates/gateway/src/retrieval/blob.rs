@@ -100,7 +100,12 @@ impl Blob {
     /// begins after this slot.
     pub async fn confirm(&self, payload: &Payload, bytes: Range<usize>) -> Result<bool> {
         // The download comes first, so that no turn is held while the custodians answer.
-        let parts = self.parts(&self.listing().layout.whole_columns(&bytes)).await?;
+        let columns = self.listing().layout.whole_columns(&bytes);
+        let keep_record = || async { Ok(self.ledger.archive.keep_record(&self.record).await?) };
+        let (parts, ()) = tokio::try_join!(
+            async { self.parts(&columns).await.map_err(CopyError::from) },
+            self.is_record_kept.get_or_try_init(keep_record)
+        )?;
         let check = self.checks.acquire().await;
         let (manifest, numbers) =
             (self.evidence().await?.manifest.clone(), self.listing().segments_of(&bytes));
@@ -127,14 +132,7 @@ impl Blob {
         let is_table_apart = numbers.start > 0;
         let writes = stream::iter(numbers).map(|number| self.write_segment(number));
         let (archive, slot) = (&self.ledger.archive, self.record.slot());
-        let record = self
-            .is_record_kept
-            .get_or_try_init(|| async { Ok(archive.keep_record(&self.record).await?) });
-        tokio::try_join!(
-            writes.buffered(AT_ONCE).try_collect::<()>(),
-            self.write_evidence(),
-            record
-        )?;
+        tokio::try_join!(writes.buffered(AT_ONCE).try_collect::<()>(), self.write_evidence())?;
         if is_table_apart {
             self.note_table().await?;
         }
