@@ -6,6 +6,8 @@
 
 **Fix.** The file's name is now its state. It is renamed durably before it is read, and again when the builder has answered. An unanswered call is repeated until the slot starts. The call is made shortly before the builder would answer, and not with the announcement, so a crash seldom falls within it.
 
+A tester then found that a name with no room for the suffix held up all later files. Such a file is passed over, with an error.
+
 **Test.** `a_file_is_given_once_across_restarts` and `an_unanswered_file_is_sent_again_only_if_its_block_has_no_blob`.
 
 **Cost.** If an answer is lost for good and the block has a blob, the file is left as `.unsure` for the operator.

@@ -11,6 +11,9 @@ use eyre::Result;
 use crate::chain::Chain;
 use crate::types::{Hash, Height};
 
+/// The longest name that leaves room for a turn and a header, within a file system's 255 bytes.
+const NAME_BYTES_MAX: usize = 150;
+
 /// What has become of a file in its turn.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Stage {
@@ -92,14 +95,25 @@ impl BlockData {
     /// Takes a file for `slot`: one that has missed a turn, or else the first by name. There is none
     /// while an earlier one's turn is undecided.
     pub fn claim(&self, slot: Height) -> Result<Option<Claim>> {
+        let has_room = |path: &PathBuf| {
+            let has_room = path.file_name().is_some_and(|name| name.len() <= NAME_BYTES_MAX);
+            if !has_room {
+                tracing::error!("{path:?} is passed over: a name may have {NAME_BYTES_MAX} bytes");
+            }
+            has_room
+        };
         let is_waiting = |path: &PathBuf| {
             path.is_file() && path.extension().is_some_and(|end| end == "blob" || end == "payload")
         };
         let next = match self.claims()?.min_by_key(|claim| claim.stage == Stage::Missed) {
             Some(claim) => (claim.stage == Stage::Missed).then(|| (claim.path(), claim.origin)),
-            None => {
-                self.paths()?.into_iter().filter(is_waiting).min().map(|path| (path.clone(), path))
-            }
+            None => self
+                .paths()?
+                .into_iter()
+                .filter(is_waiting)
+                .filter(has_room)
+                .min()
+                .map(|path| (path.clone(), path)),
         };
         let Some((path, origin)) = next else { return Ok(None) };
         let claim = Claim { origin, slot, stage: Stage::Sending };

@@ -64,3 +64,11 @@ fn an_unanswered_file_is_sent_again_only_if_its_block_has_no_blob() {
         assert_eq!(reopened(&folder).claim(Height(2)).unwrap().is_some(), votes == 0);
     }
 }
+
+#[test]
+fn a_name_that_is_too_long_holds_up_no_other() {
+    let long = format!("{}.payload", "a".repeat(245));
+    let folder = folder_with(&[&long, "b.payload"]);
+    give(&folder, 1, Stage::Signed(HEADER));
+    assert_eq!(decide(&mut chain(), 5, &folder), [&long, "b.in-block-1"]);
+}
