@@ -6,6 +6,8 @@
 
 **Fix.** In both clients a download fails only if 256 KiB take it over a minute. Of downloads that have run side by side for 3 s, one goes on. Another is begun again if that one fails, or falls below half of the other's pace. Never to call a second gateway while bytes come was rejected, since a liar could then hold a get by dripping.
 
+**A first fix failed.** It let any two downloads compete. A tester showed that a liar with an endless answer then had the honest one set aside for half an hour. Only those of the shortest declared length compete now.
+
 **Not covered.** Both still give up after 180 s without an answer, though a gateway on a very late chain waits longer.
 
 **Test.** The tests of `race.rs` and `download.rs`, and `downloads.test.ts`.

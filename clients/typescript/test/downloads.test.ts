@@ -30,10 +30,23 @@ test("of equal downloads only the furthest goes on, until it slows down", () => 
   const race = new Race([0, 1]);
   const [first, second] = [race.next(0)!, race.next(0)!];
   const review = (...bytes: [number, number]) => {
-    [first.received, second.received] = bytes;
+    [first, second].forEach((call, index) => call.add(bytes[index]! - call.received, 9000));
     return race.next(race.review())?.index;
   };
   assert.deepEqual([review(2000, 1000), review(3000, 2000)], [undefined, undefined]);
   assert.deepEqual([first.end.signal.aborted, second.end.signal.aborted], [false, true]);
   assert.equal(review(3400, 2000), 1);
+});
+
+test("an answer that is longer, or outgrows its length, sets none aside", () => {
+  for (const declared of [0, 1500, 1 << 27]) {
+    const race = new Race([0, 1]);
+    const [liar, honest] = [race.next(0)!, race.next(0)!];
+    for (const lead of [1, 0]) {
+      liar.add(1000 + lead, declared);
+      honest.add(1000, 9000);
+      race.review();
+    }
+    assert.equal(honest.end.signal.aborted, false);
+  }
 });

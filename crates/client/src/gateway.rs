@@ -115,6 +115,7 @@ impl Gateway {
         progress: &Progress,
     ) -> Result<Bytes, ClientError> {
         let answer = self.send(self.patient.get(format!("{}{path}", self.url)))?;
+        progress.begin(answer.content_length());
         self.read(Download::new(answer, progress), bytes_max)
     }
 

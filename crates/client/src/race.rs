@@ -2,19 +2,35 @@
 //!
 //! Downloads share the caller's link, so only one goes on for long. Invariant: one that was set aside is
 //! begun again once no other is half as fast as it was. So a gateway that slows down holds up no call.
+//! Only answers of one declared length compete, so a liar cannot win with one that never ends.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 
 /// The bytes that one call has received. The call ends once nobody else has this.
 #[derive(Clone, Default)]
-pub(crate) struct Progress(Arc<AtomicUsize>);
+pub(crate) struct Progress(Arc<Received>);
+
+#[derive(Default)]
+struct Received {
+    bytes: AtomicUsize,
+    length: OnceLock<Option<u64>>,
+}
 
 impl Progress {
+    /// Notes the `length` that the answer declares, if any.
+    pub fn begin(&self, length: Option<u64>) {
+        self.0.length.get_or_init(|| length);
+    }
+
+    fn length(&self) -> Option<u64> {
+        *self.0.length.get()?
+    }
+
     /// Counts `bytes` more, and says whether the call is still wanted.
     pub fn add(&self, bytes: usize) -> bool {
-        self.0.fetch_add(bytes, Relaxed);
+        self.0.bytes.fetch_add(bytes, Relaxed);
         Arc::strong_count(&self.0) > 1
     }
 }
@@ -28,8 +44,8 @@ struct Call {
 
 /// The calls for one answer, by their gateways' indexes.
 pub(crate) struct Race {
-    /// The gateways that have yet to be called, in order, each with its pace if it was set aside.
-    waiting: Vec<(usize, Option<usize>)>,
+    /// The gateways that have yet to be called, in order, each with its pace and length if it was set aside.
+    waiting: Vec<(usize, Option<(usize, u64)>)>,
     running: BTreeMap<usize, Call>,
 }
 
@@ -40,7 +56,8 @@ impl Race {
 
     /// The next gateway to call, if the fastest download has this `pace`.
     pub fn next(&mut self, pace: usize) -> Option<(usize, Progress)> {
-        let may_win = |(_, had): &(usize, Option<usize>)| had.is_none_or(|had| had > 2 * pace);
+        let may_win =
+            |(_, had): &(usize, Option<(usize, u64)>)| had.is_none_or(|(had, _)| had > 2 * pace);
         let (index, _) = self.waiting.remove(self.waiting.iter().position(may_win)?);
         Some((index, self.running.entry(index).or_default().progress.clone()))
     }
@@ -51,13 +68,19 @@ impl Race {
         self.running.get(&index).is_some_and(is_it) && self.running.remove(&index).is_some()
     }
 
-    /// Of the downloads that have run since the last review, keeps the furthest among those that are at
+    /// Of the shortest downloads that have run since the last review, keeps the furthest among those that are at
     /// least half as fast as the fastest. Gives the bytes that it has received since.
     pub fn review(&mut self) -> usize {
+        let declared = self.running.values().filter_map(|call| call.progress.length());
+        let set_aside = self.waiting.iter().filter_map(|&(_, had)| Some(had?.1));
+        let Some(shortest) = declared.chain(set_aside).min() else { return 0 };
         let mut downloads = Vec::new();
         for (&index, call) in &mut self.running {
-            let bytes = call.progress.0.load(Relaxed);
+            let bytes = call.progress.0.bytes.load(Relaxed);
             let before = std::mem::replace(&mut call.reviewed, bytes);
+            if call.progress.length() != Some(shortest) {
+                continue;
+            }
             downloads.extend((1..bytes).contains(&before).then_some((
                 bytes,
                 bytes - before,
@@ -68,7 +91,7 @@ impl Race {
         let kept = downloads.iter().filter(|(_, pace, _)| 2 * pace >= fastest).max().copied();
         for (_, pace, index) in downloads.into_iter().filter(|&download| Some(download) != kept) {
             self.running.remove(&index);
-            self.waiting.push((index, Some(pace)));
+            self.waiting.push((index, Some((pace, shortest))));
         }
         kept.map_or(0, |(_, pace, _)| pace)
     }
@@ -80,8 +103,14 @@ mod tests {
 
     /// Two downloads that have each received these bytes before each of two reviews.
     fn raced(paces: [usize; 2]) -> (Race, [Progress; 2], usize) {
+        raced_with(paces, Some(9000))
+    }
+
+    fn raced_with(paces: [usize; 2], first_length: Option<u64>) -> (Race, [Progress; 2], usize) {
         let mut race = Race::new(0..2);
         let calls = [(); 2].map(|()| race.next(0).unwrap().1);
+        calls[0].begin(first_length);
+        calls[1].begin(Some(9000));
         let [_, pace] = [1, 0].map(|lead| {
             assert!(calls[0].add(paces[0] + lead) && calls[1].add(paces[1]));
             race.review()
@@ -94,6 +123,14 @@ mod tests {
         let (mut race, [first, second], pace) = raced([1000, 1000]);
         assert!(first.add(0) && !second.add(0));
         assert!(!race.fail(1, &second) && race.next(pace).is_none());
+    }
+
+    #[test]
+    fn a_longer_answer_sets_none_aside() {
+        for length in [None, Some(1 << 27)] {
+            let (_race, [_, honest], _) = raced_with([1000, 1000], length);
+            assert!(honest.add(0));
+        }
     }
 
     #[test]

@@ -75,7 +75,7 @@ export class Gateways {
         const call = race.next(pace);
         if (!call) return;
         try {
-          const gateway = this.all[call.index]!.observed((bytes) => (call.received += bytes));
+          const gateway = this.all[call.index]!.observed((bytes, declared) => call.add(bytes, declared));
           resolve(await make(gateway, call.end.signal));
           this.preferred = call.index;
         } catch (error) {
