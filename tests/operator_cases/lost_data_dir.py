@@ -11,6 +11,7 @@ node, config = fleet.gateways[0], folder / "node0.toml"
 node.kill()
 by_default = config.read_text().replace(f'[archive]\nlocation = "{node.archive.name}"\n', "")
 config.write_text(by_default)
+node.archive.rename(folder / "archive")
 node.start()
 fleet.wait_until_ready([node])
 batches = put_batches(node, 8)
