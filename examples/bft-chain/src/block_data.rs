@@ -70,7 +70,7 @@ impl Claim {
 
     /// Whether it is to be all of a blob, which leaves no room for rollups.
     pub fn is_whole_blob(&self) -> bool {
-        self.origin.extension().is_some_and(|end| end == "blob")
+        is_whole_blob(&self.origin)
     }
 
     /// Records durably that it has reached `stage`.
@@ -92,9 +92,14 @@ impl BlockData {
         Ok(self.claims()?.find(|claim| (claim.slot, claim.stage) == (slot, Stage::Sending)))
     }
 
-    /// Takes a file for `slot`: one that has missed a turn, or else the first by name. There is none
-    /// while an earlier one's turn is undecided.
-    pub fn claim(&self, slot: Height) -> Result<Option<Claim>> {
+    /// Whether the next file is a whole blob.
+    pub fn has_blob_next(&self) -> bool {
+        matches!(self.next(), Ok(Some((_, origin))) if is_whole_blob(&origin))
+    }
+
+    /// The path and the origin of the next file: one that has missed a turn, or else the first by name.
+    /// There is none while an earlier one's turn is undecided.
+    fn next(&self) -> Result<Option<(PathBuf, PathBuf)>> {
         let has_room = |path: &PathBuf| {
             let has_room = path.file_name().is_some_and(|name| name.len() <= NAME_BYTES_MAX);
             if !has_room {
@@ -105,7 +110,7 @@ impl BlockData {
         let is_waiting = |path: &PathBuf| {
             path.is_file() && path.extension().is_some_and(|end| end == "blob" || end == "payload")
         };
-        let next = match self.claims()?.min_by_key(|claim| claim.stage == Stage::Missed) {
+        Ok(match self.claims()?.min_by_key(|claim| claim.stage == Stage::Missed) {
             Some(claim) => (claim.stage == Stage::Missed).then(|| (claim.path(), claim.origin)),
             None => self
                 .paths()?
@@ -114,8 +119,12 @@ impl BlockData {
                 .filter(has_room)
                 .min()
                 .map(|path| (path.clone(), path)),
-        };
-        let Some((path, origin)) = next else { return Ok(None) };
+        })
+    }
+
+    /// Takes the next file for `slot`.
+    pub fn claim(&self, slot: Height) -> Result<Option<Claim>> {
+        let Some((path, origin)) = self.next()? else { return Ok(None) };
         let claim = Claim { origin, slot, stage: Stage::Sending };
         rename(&path, &claim.path())?;
         Ok(Some(claim))
@@ -147,6 +156,10 @@ impl BlockData {
     fn claims(&self) -> Result<impl Iterator<Item = Claim>> {
         Ok(self.paths()?.into_iter().filter_map(|path| Claim::parse(&path)))
     }
+}
+
+fn is_whole_blob(origin: &Path) -> bool {
+    origin.extension().is_some_and(|end| end == "blob")
 }
 
 /// Renames a file within its folder, and returns once that is on disk.

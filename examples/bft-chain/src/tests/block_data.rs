@@ -58,6 +58,7 @@ fn a_newer_file_of_the_same_name_waits_its_own_turn() {
 fn an_unanswered_file_is_sent_again_only_if_its_block_has_no_blob() {
     for (votes, name) in [(0, "a.blob.turn-1.missed"), (5, "a.blob.turn-1.unsure")] {
         let folder = folder_with(&["a.blob"]);
+        assert!(reopened(&folder).has_blob_next());
         reopened(&folder).claim(Height(1)).unwrap();
         assert!(reopened(&folder).unanswered(Height(1)).unwrap().is_some());
         assert_eq!(decide(&mut chain(), votes, &folder), [name]);
