@@ -99,11 +99,15 @@ impl Contract {
         if self.in_use_at(head.number.0) != self.address {
             return Err(Failure::Fallback("the new contract is not in use yet"));
         }
-        let answer =
-            self.ethereum.call(self.address.0, abi::newest_term(), at_hash(head.hash.0)).await?;
-        let newest = abi::parse_newest_term(&answer).map_err(|_| NO_CONTRACT)?;
-        let expired = Failure::Fallback("the contract's last term has expired");
-        (head.timestamp.0 < newest.expiry).then_some(newest).ok_or(expired)
+        // A node that lacks the head can show an open term. Only the head's own state shows an expiry.
+        for state in [json!(Depth::Latest), at_hash(head.hash.0)] {
+            let answer = self.ethereum.call(self.address.0, abi::newest_term(), state).await?;
+            let newest = abi::parse_newest_term(&answer).map_err(|_| NO_CONTRACT)?;
+            if head.timestamp.0 < newest.expiry {
+                return Ok(newest);
+            }
+        }
+        Err(Failure::Fallback("the contract's last term has expired"))
     }
 
     /// Whether it is known to take no more roots of `term`.
@@ -156,20 +160,21 @@ impl Contract {
         self.verdict(certificate, receipt).await
     }
 
-    /// What the contract would say of `certificate` in a dispute now. A dispute over an older batch
-    /// calls the contract of that batch's time.
+    /// What the contract would say of `certificate` in a dispute now. A dispute may call an earlier
+    /// contract only until that one's last block.
     pub(crate) async fn judge_now(&self, certificate: &NitroCertificate) -> Result<bool, Failure> {
         let (head, slot) = (self.block(json!(Depth::Latest)).await?, certificate.proof.slot());
-        for earlier in self.earlier() {
+        let is_behind = unix_s().saturating_sub(head.timestamp.0) > HEAD_AGE_MAX_S;
+        for earlier in self.unended_at(head.number.0) {
             if certificate
                 .is_valid(self.receipt(earlier.contract, slot, at_hash(head.hash.0)).await?)
             {
-                return Ok(true);
+                return if is_behind { Err(BEHIND) } else { Ok(true) };
             }
         }
         let receipt = self.receipt(self.address, slot, at_hash(head.hash.0)).await?;
         match self.verdict(certificate, receipt).await? {
-            false if unix_s().saturating_sub(head.timestamp.0) > HEAD_AGE_MAX_S => Err(BEHIND),
+            false if is_behind => Err(BEHIND),
             is_valid => Ok(is_valid),
         }
     }
@@ -178,10 +183,14 @@ impl Contract {
         self.earlier.as_deref().unwrap_or_default().iter()
     }
 
+    /// The earlier contracts whose last block is not before the one with this `number`.
+    fn unended_at(&self, number: u64) -> impl Iterator<Item = &Earlier> {
+        self.earlier().filter(move |earlier| number <= earlier.last_block)
+    }
+
     /// The contract that judges the batches of the block with this `number`.
     fn in_use_at(&self, number: u64) -> Address {
-        let unended = self.earlier().filter(|earlier| number <= earlier.last_block);
-        unended
+        self.unended_at(number)
             .min_by_key(|earlier| earlier.last_block)
             .map_or(self.address, |earlier| earlier.contract)
     }

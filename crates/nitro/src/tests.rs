@@ -20,7 +20,7 @@ use serde_json::{Value, json};
 use tokio::time::Instant;
 
 use crate::calls::{Read, Wanted, Write};
-use crate::contract::unix_s;
+use crate::contract::{Earlier, unix_s};
 use crate::failure::Failure;
 use crate::reader::{self, is_valid_now};
 use crate::writer::Writer;
@@ -28,6 +28,8 @@ use crate::{Backend, Contract, Depth};
 
 const BATCH: Bytes = Bytes::from_static(b"batch");
 const SLOT: Duration = Duration::from_secs(12);
+/// The only contract that gets the batch's root.
+const CONTRACT: Hex<20> = Hex([1; 20]);
 /// The contract's first and newest term.
 const NEWEST: u64 = 5;
 
@@ -66,7 +68,7 @@ impl Model {
     fn contract(self) -> Contract {
         Contract {
             ethereum: Ethereum(Arc::new(self)),
-            address: Hex([1; 20]),
+            address: CONTRACT,
             earlier: None,
             depth: Depth::Finalized,
         }
@@ -99,11 +101,35 @@ impl Transport for Model {
             "eth_call" if parameters[0]["data"] == json!(Data(abi::newest_term())) => {
                 json!(Data([1, NEWEST, 0, self.head_time + 1].map(word).concat()))
             }
-            "eth_call" if has_root => json!(Data([proof().root(), [2; 32]].concat())),
+            "eth_call" if has_root && parameters[0]["to"] == json!(CONTRACT) => {
+                json!(Data([proof().root(), [2; 32]].concat()))
+            }
             "eth_call" => json!(Data(vec![0; 64])),
             _ => Value::Null,
         };
         Box::pin(async { Ok(answer) })
+    }
+}
+
+/// Two nodes behind one URL. The one that takes `eth_call` lacks the other's latest block.
+struct Pool {
+    ahead: Model,
+    behind: Model,
+}
+
+impl Transport for Pool {
+    fn request(
+        &self,
+        method: &'static str,
+        parameters: Value,
+    ) -> Pin<Box<dyn Future<Output = Result<Value, EthereumError>> + Send + '_>> {
+        match method {
+            "eth_call" if parameters[1].is_object() => {
+                Box::pin(async { Err(EthereumError::Behind) })
+            }
+            "eth_call" => self.behind.request(method, parameters),
+            _ => self.ahead.request(method, parameters),
+        }
     }
 }
 
@@ -158,6 +184,36 @@ async fn neither_an_old_head_nor_a_past_term_fails_a_batch_that_has_settled() {
     for model in [Model { head_time: 1000, ..settled() }, Model { term: NEWEST - 1, ..settled() }] {
         model.answer(&Writer::new(1000, SLOT), Write::Store(BATCH)).await.unwrap();
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lagging_node_neither_fails_a_store_nor_shows_an_expiry() {
+    let ahead = settled();
+    let store = async |behind| {
+        let ethereum = Ethereum(Arc::new(Pool { ahead, behind }));
+        let contract = Contract { ethereum, ..ahead.contract() };
+        Writer::new(1000, SLOT)
+            .answer(&ahead, &contract, &client(), Write::Store(BATCH), None)
+            .await
+    };
+    store(ahead).await.unwrap();
+    let before_handover = Model { head_time: ahead.head_time - 12, ..ahead };
+    assert!(matches!(store(before_handover).await, Err(Failure::NotNow(_))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replaced_contract_proves_nothing_valid_after_its_last_block() {
+    let certificate = NitroCertificate { anchor: [2; 32], proof: proof() };
+    let judge = async |model: Model, last_block| {
+        let earlier = Some(vec![Earlier { contract: CONTRACT, last_block }]);
+        Contract { address: Hex([3; 20]), earlier, ..model.contract() }
+            .judge_now(&certificate)
+            .await
+    };
+    assert_eq!(judge(settled(), 9).await, Ok(true));
+    assert_eq!(judge(settled(), 8).await, Ok(false));
+    let stale = Model { head_time: 1000, ..settled() };
+    assert!(matches!(judge(stale, 9).await, Err(Failure::NotNow(_))));
 }
 
 #[tokio::test(start_paused = true)]
