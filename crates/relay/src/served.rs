@@ -57,8 +57,8 @@ pub struct ServedTerm {
     /// Its slots in which the gateway has confirmed a put, in order.
     pub slots_with_puts: Vec<Decimal<u64>>,
     /// Whether the archive has failed, so that `previous` and `slots_with_puts` may leave some out.
-    #[serde(default)]
-    pub incomplete: bool,
+    /// A gateway that does not send this never sends `previous` either.
+    pub incomplete: Option<bool>,
 }
 
 /// The answer at `slots/SLOT`.

@@ -89,7 +89,7 @@ async fn term(
         encoding: Data(term.to_bytes()),
         handover: handover.map(|certificate| Data(certificate.to_bytes())),
         slots_with_puts: slots.into_iter().map(Decimal).collect(),
-        incomplete: !is_complete,
+        incomplete: Some(!is_complete),
     }))
 }
 

@@ -13,7 +13,7 @@ use tokio::time::Instant;
 use super::attempts::{Step, certificate_of};
 use super::{Concern, Relay};
 use crate::outbox::AT_ONCE;
-use crate::report::{Event, Item, Result, Unserved};
+use crate::report::{Event, Item, RelayError, Result, Unserved};
 use crate::served::{ServedRoot, ServedTerm, get};
 use crate::view::View;
 
@@ -29,6 +29,8 @@ const LATEST: usize = 4;
 const OLDER_FIRST: usize = WAITING_MAX / 2;
 /// How many older roots are then looked at for each of the newest term, which have more time.
 const OLDER_FOR_EACH_NEWER: usize = 4;
+/// How many numbers are tried for the previous term, if the gateway does not name it.
+const SEARCHED_TERMS_MAX: u64 = 16;
 
 /// When a root was first seen in the contract.
 #[derive(Clone, Copy)]
@@ -99,11 +101,11 @@ impl Relay<'_> {
             self.troubles.remove(&Concern::PreviousTerm);
             return true;
         }
-        let (Some(id), Some(number)) = (view.previous, newest.previous) else {
-            return !newest.incomplete;
-        };
-        let served = get::<ServedTerm>(self.source, format!("terms/{}", number.0)).await;
+        let is_complete = |term: &ServedTerm| term.incomplete != Some(true);
+        let Some(id) = view.previous else { return is_complete(newest) };
+        let served = self.term_before(newest, id).await;
         let Some(served) = self.note(Concern::PreviousTerm, served) else { return false };
+        let Some(served) = served else { return is_complete(newest) };
         // Otherwise the gateway has missed that term, and has none of its certificates.
         if served.id.0 == id.0 {
             let (first_slot, expiry) = (served.first_slot.0, served.expiry_unix_s.0);
@@ -112,7 +114,27 @@ impl Relay<'_> {
                 self.roots.want(served.slots_with_puts.iter().map(|slot| slot.0));
             }
         }
-        !served.incomplete && !newest.incomplete
+        is_complete(&served) && is_complete(newest)
+    }
+
+    /// The gateway's term before `newest`, if it has one. The contract knows that term by its `id` alone.
+    async fn term_before(&self, newest: &ServedTerm, id: TermId) -> Result<Option<ServedTerm>> {
+        let term = |number: u64| get::<ServedTerm>(self.source, format!("terms/{number}"));
+        if let Some(number) = newest.previous {
+            return term(number.0).await.map(Some);
+        } else if newest.incomplete.is_some() {
+            return Ok(None);
+        }
+        let first = newest.term.0.saturating_sub(SEARCHED_TERMS_MAX);
+        for number in (first..newest.term.0).rev() {
+            match term(number).await {
+                Ok(served) if served.id.0 == id.0 => return Ok(Some(served)),
+                Ok(_) | Err(RelayError::Gateway(Unserved::NotYet(_) | Unserved::Never(_))) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        let why = "the gateway does not name the contract's previous term; upgrade it";
+        if first == 0 { Ok(None) } else { Err(Unserved::Failed(why.into()).into()) }
     }
 
     /// Looks at the roots that are due, and sends those that the contract lacks.

@@ -69,6 +69,17 @@ fn settling_one_payload_shuts_out_no_other_and_sends_no_more() {
 }
 
 #[test]
+fn settling_goes_on_for_as_long_as_the_contract_advances() {
+    play(DAY_S, async |world| {
+        for term in 1..=40 {
+            world.begin_term(term, DAY_S);
+        }
+        let slot = world.put();
+        assert_eq!(settled(world.clone()).await.unwrap(), slot);
+    });
+}
+
+#[test]
 fn a_payload_is_settled_in_the_slot_that_the_contract_can_take() {
     play(DAY_S, async |world| {
         world.put();

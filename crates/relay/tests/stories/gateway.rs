@@ -28,6 +28,8 @@ pub struct Gateway {
     pub damaged: BTreeSet<String>,
     /// The first slot in which it proves the payload, unless that is the first with a put.
     pub first_proven: Option<u64>,
+    /// Whether it serves terms without `previous` and `incomplete`.
+    pub omits_previous: bool,
     pub is_down: bool,
 }
 
@@ -97,7 +99,10 @@ impl Gateway {
                 json!(ServedTerm {
                     term: Decimal(term.number),
                     id: Hex(term.id().0),
-                    previous: self.terms[..at].last().map(|previous| Decimal(previous.number)),
+                    previous: self.terms[..at]
+                        .last()
+                        .filter(|_| !self.omits_previous)
+                        .map(|previous| Decimal(previous.number)),
                     first_slot: Decimal(term.first_slot),
                     expiry_unix_s: Decimal(term.expiry),
                     encoding: Data(term.to_bytes()),
@@ -112,7 +117,7 @@ impl Gateway {
                         .filter(is_listed)
                         .map(Decimal)
                         .collect(),
-                    incomplete: false,
+                    incomplete: (!self.omits_previous).then_some(false),
                 })
             }
             ("slots", slot) => {

@@ -90,6 +90,28 @@ fn a_late_root_of_the_term_before_a_void_one_is_sent() {
 }
 
 #[test]
+fn older_roots_are_found_at_a_gateway_that_names_no_previous_term() {
+    for (term, is_in_reach) in [(1, true), (4, true), (40, false)] {
+        play(DAY_S, async |world| {
+            world.state().gateway.omits_previous = true;
+            world.begin_term(term, DAY_S);
+            let relay = world.start_relay(0);
+            world.expect_settled_within(2 * BLOCK_S).await;
+            relay.abort();
+            world.state().gateway.puts.insert(1);
+            world.begin_term(term + 1, DAY_S);
+            world.start_relay(1);
+            if !is_in_reach {
+                pass(600).await;
+                assert_eq!(world.term(), term);
+                world.state().gateway.omits_previous = false;
+            }
+            world.expect_settled_within(4 * BLOCK_S).await;
+        });
+    }
+}
+
+#[test]
 fn a_root_that_is_listed_under_the_term_before_waits_for_its_own() {
     play(DAY_S, async |world| {
         world.begin_term(1, DAY_S);
