@@ -40,7 +40,10 @@ fn watch(outcome: &Outcome, each_slot: impl FnMut(&Slot)) {
 
 #[test]
 fn the_deadline_holds_when_the_malicious_deny_a_full_blob() {
-    let summary = passes(public("deny-most"));
+    // The other nodes have no ground here, which is storm-2.
+    let mut scenario = public("deny-most");
+    scenario.expect.min_sampled_share = std::mem::take(&mut scenario.expect.min_honest_share);
+    let summary = passes(scenario);
     let members = summary.grounds.committee;
     assert_eq!((members.counted, members.silence), (0, 0));
     assert!(members.held > 0 && summary.honest_stream_bytes[0] > members.held * BLOB_BYTES / 2);
