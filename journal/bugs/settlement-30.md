@@ -4,9 +4,9 @@
 
 **Cause.** The payload's root fails until the contract reaches its term, and that counted as one lasting failure.
 
-**Fix.** Each new term in the contract begins the patience again.
+**Fix.** Each new term or older root in the contract begins the patience again.
 
-**Test.** `settling_goes_on_for_as_long_as_the_contract_advances`, in the relay's stories.
+**Test.** `settling_goes_on_for_as_long_as_the_contract_advances` and `settling_outlasts_a_backlog_of_older_roots`, in the relay's stories.
 
 **Cost.** None.
 

@@ -24,8 +24,9 @@ struct Publication {
 enum Standing<'a> {
     /// The contract verifies this copy, for so much gas.
     Verified(&'a Publication, u64),
-    /// The contract can take this copy's root, now or after handovers from the term with this number.
-    Open(&'a Publication, u64),
+    /// The contract can take this copy's root, now or after handovers. With it come the contract's
+    /// newest term, and how many older roots it has.
+    Open(&'a Publication, (u64, usize)),
     Hopeless(RelayError),
 }
 
@@ -39,7 +40,7 @@ impl Relay<'_> {
     ) -> Result<(PayloadProof, u64)> {
         let (mut copies, mut lacking) = self.copies(commitment, patience).await?;
         self.started_at = Instant::now();
-        let (mut untroubled_at, mut reached) = (Instant::now(), 0);
+        let (mut untroubled_at, mut reached) = (Instant::now(), (0, 0));
         loop {
             match self.standing(&copies).await {
                 Ok(Standing::Verified(copy, gas)) => return Ok((copy.proof.clone(), gas)),
@@ -48,10 +49,10 @@ impl Relay<'_> {
                     self.warn(Concern::Gateway, lacking.ok_or(error)?.to_string());
                     (copies, lacking) = self.copies(commitment, patience).await?;
                 }
-                Ok(Standing::Open(copy, newest)) => {
-                    // The root fails until its term is reached, however many handovers that takes.
-                    if newest > reached {
-                        (untroubled_at, reached) = (Instant::now(), newest);
+                Ok(Standing::Open(copy, progress)) => {
+                    // The root fails until its term is reached, however much must be sent first.
+                    if progress > reached {
+                        (untroubled_at, reached) = (Instant::now(), progress);
                     }
                     self.goal = Some((copy.proof.slot(), copy.term.number));
                     self.step().await?;
@@ -140,7 +141,8 @@ impl Relay<'_> {
                 open = open.or(Some(copy));
             }
         }
-        Ok(open
-            .map_or(Standing::Hopeless(why_not), |copy| Standing::Open(copy, view.newest.number)))
+        let older = self.roots.older(&view).filter(|(_, taken)| taken.is_some());
+        let progress = (view.newest.number, older.count());
+        Ok(open.map_or(Standing::Hopeless(why_not), |copy| Standing::Open(copy, progress)))
     }
 }

@@ -80,6 +80,18 @@ fn settling_goes_on_for_as_long_as_the_contract_advances() {
 }
 
 #[test]
+fn settling_outlasts_a_backlog_of_older_roots() {
+    play(DAY_S, async |world| {
+        world.put_many(1500);
+        world.begin_term(1, DAY_S);
+        world.begin_term(2, DAY_S);
+        let slot = world.put();
+        world.state().gateway.first_proven = Some(slot);
+        assert_eq!(settled(world.clone()).await.unwrap(), slot);
+    });
+}
+
+#[test]
 fn a_payload_is_settled_in_the_slot_that_the_contract_can_take() {
     play(DAY_S, async |world| {
         world.put();
