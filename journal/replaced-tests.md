@@ -574,3 +574,33 @@ An independent check compared each function of the first three rows with its suc
 | `quota.rs`, with the ring of custodians | As strict. One story now takes its three working mates from just after the custodian, since a ring otherwise leaves no asker of the rank that it needs. Its assertions are unchanged. |
 | `a_member_of_a_small_network_passes_although_one_batch_is_lost` and `twin_is_restarted` | Each lost its mark with a fix, and kept its limits. The first one's model now repeats a batch as the node does, and a new story shows that of the node. |
 | The story of a late record in `hard_cases/ledger.rs` (1d5cbcee) | Its gateway now loads the false volume first, so that the story can fail. **It asks only a restarted gateway,** where it also asked the one that had been running. |
+
+## The tests that changed from bb811bb2 to e546ebdb
+
+An independent check read the changes that remove or alter a line of a test or its harness. It ran nothing, and its judgements are model-labelled. **Eight rows are loosened at e546ebdb.**
+
+| Test | Judgement |
+|---|---|
+| `colluders_who_answer_late_leave_no_trace_in_later_slots` | **Loosened.** It passed, and is now marked, since counts under trust allow for crashes. Its author measured 98.9% on time, but the mark accepts any share outside the committee. An earlier assertion of 98%, with another message, would bound that. |
+| `crowded_liar_keeps_its_own_expectations`, and `crowded-liar` under trust | **Loosened,** by a mark for the same reason. The first one's mark also hides missing samples. It should name only `honest_share`, as the scenario's does. |
+| `the_margin_for_crashes_leaves_a_count_room_to_pass_at_every_size` | **Loosened** from 100 draws to 99 at 625 validators, as a cost of the same decision. |
+| `no_backup_or_crash_in_a_sync_tells_another_verdict` and `whatever_is_told_of_a_late_or_failed_available_is_durable_and_lasts` | **Loosened.** Their timely half has an ample deadline, so neither fails each step of an "available" with one sync. Run the first with deadlines of 0, 1 and `AMPLE`, and with the second's 12 steps. |
+| The gateway's histories | **Loosened.** `adopt_archives` takes the operator's step whenever a gateway calls its archive foreign, which hides one that disowns an intact archive. Take it only after the history has replaced the archive or the notes. |
+| `overload.rs` | **Loosened.** Every load moved from a key to an address. Those with one client can keep their key. |
+| `bad_checksums.py` | **Loosened.** It ignores any number of hellos and claims. Bound them by a count without the stranger. |
+| `a_member_that_is_paused_has_a_verdict_unless_a_standby_could_have_had_one` | **Loosened.** It rightly forbids a verdict after 8 s. After 7.4 s it no longer checks that the node reports no restart. Compare that case with `DECIDES`. |
+| The other tests of pauses, twins and a late "available" | As strict or stricter, under the rule that one verdict outranks a timely one. Lone nodes gained a peer. A story succeeds `feigned_twin.py`, whose exchange is gone. |
+| The other tests of counts, `budgets.rs` and `planted_bugs.rs` | As strict. Trust now has the default's margin and three polls, and the pins are exact. |
+| The lab's checks, the runner's marks, `tests/known-issues` and the test of `deny-most` | Stricter, or as strict. No miss is waived, and `sampled_share` keeps the old check where `honest_share` is marked or off. |
+| The simulator's `turn.rs` | A sound correction, since the real loop polls at one reading of its clock. It favours busy senders, and its gain was not measured apart from the product's. |
+| `hot_gets.rs` | Stricter: every get is served within 1 s. The count that it replaces had failed, with 5,159 for 5,180. |
+| The tests of quotas, sources, damaged logs, archives, proxies, signers, the relay's expiry and the clients | As strict, for the behaviour that was decided. `damage.rs` now demands the repair of a single altered byte. Two distant sources take 10,040 ms for 10,000, with fewer requests. |
+
+The documents now promise less, or assume more, in these places.
+
+| Document | Change |
+|---|---|
+| `docs/guarantees.md` | A verdict needs a reachable peer, and no pause over about 7.5 s. A sole holder under attack needs ten minutes or more. One verdict for overlapping processes needs a common honest peer, in place of a shared boot node. |
+| `docs/gateway.md` | A durable put may wait for another client's put of the same bytes. After a restore without `data_dir`, lost puts go unreported. |
+| `contracts/README.md` | A handover waits only a bounded time for a root, and then shuts it out. A Nitro gateway needs `earlier`. A signer that leaves must run until its term has handed over. |
+| `SECURITY.md` | The flood that needs a firewall takes only some thousands of connections a second. |
