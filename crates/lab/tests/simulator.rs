@@ -161,6 +161,7 @@ fn everybody_is_on_time_afterwards(slot: u64, text: &str) {
     let scenario = trusting(&format!("slots = {slots}\nexpect.available = '{slot}'\n{text}"));
     let overrides = Overrides { grid: Some(64), ..Overrides::default() };
     let summary = simulate(scenario.with(overrides).unwrap()).passed().judgement.summary;
+    assert!(summary.honest_on_time >= Some(0.98), "far too many were late: {summary:?}");
     assert!(summary.honest_on_time >= Some(0.99), "other nodes missed: {summary:?}");
 }
 
