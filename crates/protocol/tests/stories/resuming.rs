@@ -135,7 +135,12 @@ fn a_member_that_is_paused_has_a_verdict_unless_a_standby_could_have_had_one() {
     for pause in [7400, 8000, 11_900, 12_500] {
         let (mut node, now) = joined(original(1), ms(0));
         while node.poll(now).is_some() {}
-        assert_eq!(outcome(node, now + ms(pause)).0, pause < 8000, "{pause}");
+        let got = outcome(node, now + ms(pause));
+        if pause < 8000 {
+            assert_eq!(got, DECIDES, "{pause}");
+        } else {
+            assert!(!got.0, "{pause}");
+        }
     }
 }
 

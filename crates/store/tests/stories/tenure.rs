@@ -239,7 +239,7 @@ fn a_note_that_cannot_be_written_again_ends_the_tenure() {
 /// The disk is copied at every step of a timely or a late sync, and the power is then cut.
 #[test]
 fn no_backup_or_crash_in_a_sync_tells_another_verdict() {
-    for (steps, deadline, seed) in boundaries(9, 8).filter(|case| case.1 < 2) {
+    for (steps, deadline, seed) in boundaries(12, 8).filter(|case| case.1 < 2) {
         let folder = FakeFolder::default();
         let mut store = renewed(&folder);
         folder.fail_after(steps);
