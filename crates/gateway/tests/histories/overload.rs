@@ -118,8 +118,12 @@ impl Bench {
             let mut bytes = vec![0; self.gateways[0].payload_bytes_max().min(length as usize)];
             rng.fill(&mut bytes[..32]);
             let name = rng.random_range(0..load.clients).to_string();
-            let client =
-                Client { party: Party::Address([number as u8; 4].into()), name, quota: None };
+            let party = if load.clients == 1 {
+                Party::Key([number as u8; 32])
+            } else {
+                Party::Address([number as u8; 4].into())
+            };
+            let client = Client { party, name, quota: None };
             let gateway = rng.random_range(0..self.gateways.len() as u8);
             larkspur_runtime::tasks::errand(self.clone().put(
                 number,
