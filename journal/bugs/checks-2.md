@@ -31,3 +31,7 @@ At full scale with silence off, 72 of 126 members were on time (simulated, one s
 **Cost.** Colluders who say "yes" and then stop can delay a node's subscriptions by a round trip, in a network whose committee has under 100 seats.
 
 **Found by.** The review; the project's own records admitted it.
+
+## Since counts survive all crashes in both modes
+
+[That fix](admitted-1.md) made this worse where silence is trusted. `crowded_liar_keeps_its_own_expectations` is now marked too: 207 to 215 of its 219 honest nodes miss, and in two of three slots 27 and 13 also lack their samples or a verdict (simulated, scaled down). Its committee is on time.
