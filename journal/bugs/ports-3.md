@@ -8,6 +8,6 @@
 
 **Test.** `burst_of_stores` in `tests/operator_cases/nitro_within_its_memory.py`. The gateway peaked at 221 MB there (real, one run).
 
-**Cost.** A long message in several frames does not tell its length, so it claims the most that a request may have. Such messages are read one at a time.
+**Cost.** A long message in several frames does not tell its length, so it claims the most that a request may have. Such messages are read one at a time. See [ports-16](ports-16.md) and [ports-17](ports-17.md).
 
 **Found by.** A tester, on real processes.

@@ -35,20 +35,28 @@ pub(crate) async fn is_valid_now(
     contract.judge_now(certificate).await
 }
 
-/// The response to `read`, and the claim on its batch's memory.
-pub(crate) async fn answer(
-    backend: &impl Backend,
-    contract: &Contract,
-    client: &Client,
-    id: Id<'static>,
-    read: Read,
-) -> Result<(Text, Claim), Failure> {
+/// A read that may be answered with its batch, however often that answer must be made.
+#[derive(Clone)]
+pub(crate) struct ValidRead(Read);
+
+/// Refuses a `read` of a batch whose certificate is not known to be valid.
+pub(crate) async fn validate(contract: &Contract, read: Read) -> Result<ValidRead, Failure> {
     if let Wanted::Batch { block, .. } = read.wanted
         && !contract.judge(&read.certificate, block).await?
     {
         tracing::warn!(block = %Hex(block), "a Nitro batch has an invalid certificate");
         return Err(Failure::Invalid);
     }
+    Ok(ValidRead(read))
+}
+
+/// The response to `read`, and the claim on its batch's memory.
+pub(crate) async fn answer(
+    backend: &impl Backend,
+    client: &Client,
+    id: Id<'static>,
+    ValidRead(read): ValidRead,
+) -> Result<(Text, Claim), Failure> {
     let (batch, memory) = backend.get(client, &read.certificate.proof.commitment()).await?;
     Ok((response(id, &read, batch).await, memory))
 }

@@ -44,14 +44,14 @@ const ENVELOPE_BYTES: usize = 4096;
 /// More than any transaction can post. A request with such a certificate must get its "invalid",
 /// however small blobs are, or the poster could stall every reader.
 const CERTIFICATE_BYTES_MAX: usize = 1 << 20;
-/// A socket's short requests are in no ration, so there are few sockets. One client gets half.
+/// A socket's short requests and first fragments are in no ration, so there are few sockets. One client gets half.
 const SOCKETS_MAX: usize = 16;
 /// The calls in progress on one socket. Further ones wait in its buffers.
 const SOCKET_CALLS_MAX: usize = 16;
 /// How long a batch's answer waits behind others on its socket. It is then made again in its turn.
 const QUEUED_MAX: Duration = Duration::from_secs(10);
 
-struct Provider<B> {
+pub(crate) struct Provider<B> {
     backend: B,
     contract: Contract,
     writer: Writer,
@@ -67,20 +67,24 @@ pub fn routes<S: Clone + Send + Sync + 'static>(
     contract: Contract,
     slot: Duration,
 ) -> Router<S> {
-    let writer = Writer::new(backend.payload_bytes_max(), slot);
-    let request_bytes_max = 2 * writer.bytes_max.max(CERTIFICATE_BYTES_MAX) + ENVELOPE_BYTES;
-    let provider = Provider {
-        uploads: Uploads::new(request_bytes_max, 1),
-        parts: Arc::new(answers::parts_ration(writer.bytes_max)),
-        sockets: Ration::new("Nitro's sockets", SOCKETS_MAX, 1.0),
-        backend,
-        contract,
-        writer,
-    };
+    let provider = Provider::new(backend, contract, slot);
     Router::new().route("/nitro", post(over_http).get(upgrade)).with_state(Arc::new(provider))
 }
 
 impl<B: Backend> Provider<B> {
+    pub fn new(backend: B, contract: Contract, slot: Duration) -> Self {
+        let writer = Writer::new(backend.payload_bytes_max(), slot);
+        let request_bytes_max = 2 * writer.bytes_max.max(CERTIFICATE_BYTES_MAX) + ENVELOPE_BYTES;
+        Self {
+            uploads: Uploads::new(request_bytes_max, 1),
+            parts: Arc::new(answers::parts_ration(writer.bytes_max)),
+            sockets: Ration::new("Nitro's sockets", SOCKETS_MAX, 1.0),
+            backend,
+            contract,
+            writer,
+        }
+    }
+
     /// Reads a request, and takes its call on.
     async fn admit(
         &self,
@@ -96,7 +100,7 @@ impl<B: Backend> Provider<B> {
     }
 
     /// The response to `call`. `held` is the claim on its request, which a store keeps until it is a put.
-    async fn answer(
+    pub async fn answer(
         self: &Arc<Self>,
         client: &Client,
         id: Id<'static>,
@@ -114,13 +118,15 @@ impl<B: Backend> Provider<B> {
             }
             Call::Write(write) => writer.answer(backend, contract, client, write, held).await,
             Call::Read(read) => {
+                // This is outside `make`, which may run again when it is too late to answer with an error.
+                let read = match reader::validate(contract, read).await {
+                    Ok(read) => read,
+                    Err(failure) => return short(respond(id, Err(failure))),
+                };
                 let asked = (self.clone(), client.clone(), id.clone(), read);
                 let make = move || {
                     let (provider, client, id, read) = asked.clone();
-                    async move {
-                        let Self { backend, contract, .. } = &*provider;
-                        reader::answer(backend, contract, &client, id, read).await
-                    }
+                    async move { reader::answer(&provider.backend, &client, id, read).await }
                 };
                 match answers::send_content(JSON, self.parts.clone(), make).await {
                     Ok(response) => return response,

@@ -3,7 +3,8 @@
 //! The library's own socket reads a whole message before its length can be claimed, and keeps
 //! buffers as long as the longest. So only its handshake and its frames' headers are used.
 //!
-//! Invariant: between two messages a socket holds one chunk and one pong.
+//! Invariant: between two messages a socket holds one chunk and one pong. Of a message that has no
+//! claim yet, it holds at most `UNCLAIMED_BYTES_MAX`.
 
 use std::io::Cursor;
 use std::time::Duration;
@@ -27,6 +28,9 @@ pub(crate) const PING_EVERY: Duration = Duration::from_secs(30);
 const SILENCE_MAX: Duration = PING_EVERY.saturating_mul(3);
 /// How much is read at a time. A message that is no longer needs no claim.
 const CHUNK_BYTES: usize = 16 << 10;
+/// How much of a message is read in search of its last frame, which alone shows what to claim. It
+/// holds the store of a batch of 1 MB. A message that goes on claims the most that any may have.
+const UNCLAIMED_BYTES_MAX: usize = 2 << 20;
 /// The longest ping, pong or close (RFC 6455, section 5.5).
 const CONTROL_BYTES_MAX: usize = 125;
 
@@ -57,14 +61,14 @@ impl<'a, R: AsyncRead + Unpin> Input<'a, R> {
 
     /// The next message, with its claim if it is long. `None` means that the socket must be closed.
     pub async fn message(&mut self) -> Option<(Bytes, Option<Claim>)> {
-        let (mut message, mut has_begun) = (Vec::new(), false);
+        let (mut message, mut has_begun, mut room) = (Vec::new(), false, 0);
         loop {
             let (header, length) = self.header().await?;
             let mask = header.mask.filter(|_| !(header.rsv1 || header.rsv2 || header.rsv3))?;
             match header.opcode {
                 OpCode::Control(kind) if header.is_final && length <= CONTROL_BYTES_MAX => {
                     let mut content = Vec::new();
-                    self.append(&mut content, length, mask).await?;
+                    self.append(&mut content, length, mask, 0.0).await?;
                     match kind {
                         Control::Ping => _ = self.replies.send_replace((Control::Pong, content)),
                         Control::Close => {
@@ -82,12 +86,18 @@ impl<'a, R: AsyncRead + Unpin> Input<'a, R> {
                     let bytes_max = self.uploads.bytes_max();
                     let end = message.len().checked_add(length).filter(|end| *end <= bytes_max)?;
                     if end > CHUNK_BYTES && self.pace.is_none() {
-                        // Only its last frame shows how long a message is.
-                        let room = if header.is_final { end } else { bytes_max };
-                        self.pace = Some(self.uploads.make_room(self.party, room).await);
+                        if header.is_final || end > UNCLAIMED_BYTES_MAX {
+                            room = if header.is_final { end } else { bytes_max };
+                            self.pace = Some(self.uploads.make_room(self.party, room).await);
+                        } else {
+                            room = UNCLAIMED_BYTES_MAX;
+                        }
+                        message.shrink_to(room);
                         message.reserve_exact(room - message.len());
                     }
-                    self.append(&mut message, length, mask).await?;
+                    // The pace is set for all the room, but the client owes only that of the known length.
+                    let credit = room as f64 / end.max(1) as f64;
+                    self.append(&mut message, length, mask, credit).await?;
                     if header.is_final {
                         return Some((message.into(), self.pace.take().map(Pace::finish)));
                     }
@@ -102,19 +112,25 @@ impl<'a, R: AsyncRead + Unpin> Input<'a, R> {
         let mut bytes = Vec::new();
         loop {
             // Every header has an even length.
-            self.append(&mut bytes, 2, [0; 4]).await?;
+            self.append(&mut bytes, 2, [0; 4], 0.0).await?;
             if let Some((header, length)) = FrameHeader::parse(&mut Cursor::new(&bytes)).ok()? {
                 return Some((header, length.try_into().ok()?));
             }
         }
     }
 
-    /// Reads `length` more `bytes`, and takes their `mask` off.
-    async fn append(&mut self, bytes: &mut Vec<u8>, length: usize, mask: [u8; 4]) -> Option<()> {
+    /// Reads `length` more `bytes`, and takes their `mask` off. Each counts as `credit` bytes towards the pace.
+    async fn append(
+        &mut self,
+        bytes: &mut Vec<u8>,
+        length: usize,
+        mask: [u8; 4],
+        credit: f64,
+    ) -> Option<()> {
         let end = bytes.len() + length;
         for start in (bytes.len()..end).step_by(CHUNK_BYTES) {
             bytes.resize(end.min(start + CHUNK_BYTES), 0);
-            let count = bytes.len() - start;
+            let count = ((bytes.len() - start) as f64 * credit) as usize;
             let read = timeout(SILENCE_MAX, self.stream.read_exact(&mut bytes[start..]));
             let read = match &mut self.pace {
                 Some(pace) => pace.step(read, |_| count).await?,
@@ -174,11 +190,15 @@ impl<W: AsyncWrite + Unpin> Output<W> {
 
 #[cfg(test)]
 mod tests {
+    use futures_util::future::join_all;
+    use tokio::time::{Instant, sleep};
     use tungstenite::protocol::frame::Frame;
 
     use super::*;
 
     const BYTES_MAX: usize = 100_000;
+    /// The longest request with blobs of full size.
+    const FULL_SIZE: usize = 32 << 20;
     const TEXT: OpCode = OpCode::Data(Data::Text);
     const MORE: OpCode = OpCode::Data(Data::Continue);
     const PING: OpCode = OpCode::Control(Control::Ping);
@@ -197,6 +217,82 @@ mod tests {
         let (message, claim) =
             Input::new(&bytes[..], &uploads, Party::Client(0), &replies).message().await?;
         Some((message.into(), claim.is_some(), replies.borrow().1.clone()))
+    }
+
+    /// The frames of a message of `count` times 25 kB.
+    fn fragments(count: usize) -> Vec<Vec<u8>> {
+        let opcode = |number| if number == 1 { TEXT } else { MORE };
+        (1..=count).map(|number| frame(opcode(number), number == count, &[0; 25_000])).collect()
+    }
+
+    /// Whether a message arrives, with a claim, if `client` sends ten of its `pieces` a second.
+    async fn arrives(uploads: &Uploads, client: u64, pieces: Vec<Vec<u8>>) -> bool {
+        let (mut near, far) = tokio::io::duplex(CHUNK_BYTES);
+        let send = async {
+            for piece in pieces {
+                sleep(Duration::from_millis(100)).await;
+                near.write_all(&piece).await.unwrap();
+            }
+            std::future::pending().await
+        };
+        let replies = watch::Sender::new((Control::Pong, Vec::new()));
+        let mut input = Input::new(far, uploads, Party::Client(client), &replies);
+        tokio::select! {
+            message = input.message() => matches!(message, Some((_, Some(_)))),
+            never = send => never,
+        }
+    }
+
+    /// When another client has room for the longest request, for which it asks after `delay_s`.
+    async fn rival(uploads: &Uploads, delay_s: u64) -> Duration {
+        let began = Instant::now();
+        sleep(Duration::from_secs(delay_s)).await;
+        uploads.make_room(Party::Client(99), uploads.bytes_max()).await;
+        began.elapsed()
+    }
+
+    /// Whether a message of `count` fragments arrives while another client holds 20 MiB.
+    async fn passes_a_long_upload(count: usize) -> bool {
+        let uploads = Uploads::new(FULL_SIZE, 1);
+        let _upload = uploads.make_room(Party::Client(1), 20 << 20).await.finish();
+        timeout(Duration::from_secs(30), arrives(&uploads, 0, fragments(count))).await == Ok(true)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn fragments_on_a_slow_link_keep_their_room() {
+        for (count, delay_s) in [(80, 1), (240, 10)] {
+            let uploads = Uploads::new(FULL_SIZE, 1);
+            let message = arrives(&uploads, 0, fragments(count));
+            assert!(tokio::join!(message, rival(&uploads, delay_s)).0, "{count}");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn fragments_that_drip_give_way_despite_pings() {
+        let uploads = Uploads::new(FULL_SIZE, 1);
+        let drip = [frame(MORE, false, &[0; 100]), frame(PING, true, &[0; 125]).repeat(500)];
+        let pieces = [&fragments(100)[..99], &vec![drip.concat(); 100]].concat();
+        let (has_arrived, waited) = tokio::join!(arrives(&uploads, 0, pieces), rival(&uploads, 10));
+        assert!(!has_arrived && waited < Duration::from_secs(13), "{waited:?}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn long_fragmented_messages_all_arrive() {
+        let uploads = Uploads::new(FULL_SIZE, 1);
+        let all = [0, 0, 1, 2].map(|client| arrives(&uploads, client, fragments(140)));
+        assert_eq!(join_all(all).await, [true; 4]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_short_fragmented_message_passes_a_long_upload() {
+        assert!(passes_a_long_upload(8).await && passes_a_long_upload(80).await);
+    }
+
+    #[tokio::test(start_paused = true)]
+    #[ignore = "known bug ports-17: BROKEN: a message waits although there is room for it"]
+    async fn a_long_fragmented_message_passes_a_long_upload() {
+        let has_passed = passes_a_long_upload(120).await;
+        assert!(has_passed, "BROKEN: a message waits although there is room for it");
     }
 
     #[tokio::test]

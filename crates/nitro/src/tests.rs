@@ -2,6 +2,7 @@
 
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -9,7 +10,7 @@ use jsonrpsee_types::Id;
 use larkspur_gateway::retrieval::finder::GetRefusal;
 use larkspur_gateway::{Client, PutRefusal};
 use larkspur_http::Party;
-use larkspur_http::ration::Claim;
+use larkspur_http::ration::{Claim, Ration};
 use larkspur_relay::{Ethereum, EthereumError, Transport};
 use larkspur_rollup::bundle::{Payload, pack};
 use larkspur_rollup::commitment::Commitment;
@@ -19,10 +20,12 @@ use larkspur_wire::HeaderId;
 use serde_json::{Value, json};
 use tokio::time::Instant;
 
-use crate::calls::{Read, Wanted, Write};
+use crate::calls::{Call, Read, Wanted, Write};
 use crate::contract::{Earlier, unix_s};
 use crate::failure::Failure;
 use crate::reader::{self, is_valid_now};
+use crate::routes::Provider;
+use crate::socket::Output;
 use crate::writer::Writer;
 use crate::{Backend, Contract, Depth};
 
@@ -163,6 +166,86 @@ impl Backend for Model {
     }
 }
 
+/// A node that answers until it is taken down.
+#[derive(Default)]
+struct FailingNode {
+    is_down: AtomicBool,
+}
+
+impl Transport for FailingNode {
+    fn request(
+        &self,
+        method: &'static str,
+        parameters: Value,
+    ) -> Pin<Box<dyn Future<Output = Result<Value, EthereumError>> + Send + '_>> {
+        Box::pin(async move {
+            if self.is_down.load(Ordering::Relaxed) {
+                return Err(EthereumError::Behind);
+            }
+            settled().request(method, parameters).await
+        })
+    }
+}
+
+/// A gateway that only gets a long batch, for one unit of this ration.
+struct Archive(Arc<Ration>);
+
+impl Backend for Archive {
+    fn payload_bytes_max(&self) -> usize {
+        1 << 20
+    }
+
+    fn renew(&self, _: &Client) -> Option<Client> {
+        unreachable!()
+    }
+
+    fn admit(&self, _: &Client, _: bool) -> Option<Claim> {
+        unreachable!()
+    }
+
+    async fn put(&self, _: &Client, _: Bytes, _: Option<Claim>) -> Result<Commitment, PutRefusal> {
+        unreachable!()
+    }
+
+    async fn get(&self, client: &Client, _: &Commitment) -> Result<(Bytes, Claim), GetRefusal> {
+        Ok((vec![7; 200_000].into(), self.0.claim(client.party, 1).await))
+    }
+
+    async fn prove(&self, _: &Commitment) -> Option<(PayloadProof, Term)> {
+        unreachable!()
+    }
+
+    async fn has_handovers(&self, _: u64, _: u64) -> bool {
+        unreachable!()
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_answer_is_made_again_without_ethereum() {
+    let (node, memory) = (Arc::new(FailingNode::default()), Arc::new(Ration::new("gets", 1, 1.0)));
+    let contract = Contract { ethereum: Ethereum(node.clone()), ..settled().contract() };
+    let provider = Arc::new(Provider::new(Archive(memory.clone()), contract, SLOT));
+    let read = Read {
+        certificate: NitroCertificate { anchor: [2; 32], proof: proof() },
+        wanted: Wanted::Batch { block: [9; 32], as_payload: true, as_preimage: false },
+    };
+    let ask = async || provider.answer(&client(), Id::Null, Call::Read(read.clone()), None).await;
+    let send = async |response| {
+        let mut sent = Vec::new();
+        Output::new(&mut sent).answer(response).await.expect("the socket stays open");
+        sent
+    };
+    let whole = send(ask().await).await;
+    assert!(whole.len() > 200_000);
+
+    let unread = ask().await;
+    node.is_down.store(true, Ordering::Relaxed);
+    // Another client takes the memory of the unread answer.
+    drop(memory.claim(Party::Client(1), 1).await);
+    assert!(send(unread).await == whole);
+    assert!(String::from_utf8_lossy(&send(ask().await).await).contains(r#""error""#));
+}
+
 #[tokio::test(start_paused = true)]
 async fn each_overdue_step_sends_the_poster_to_ethereum() {
     let unrelayed = Model { is_relayed: false, is_final: false, ..settled() };
@@ -281,7 +364,8 @@ async fn a_node_gets_past_a_valid_batch_that_its_archive_lacks() {
         certificate,
         wanted: Wanted::Batch { block: [9; 32], as_payload: true, as_preimage: false },
     };
-    let answer = reader::answer(&settled(), &settled().contract(), &client(), Id::Null, read).await;
+    let read = reader::validate(&settled().contract(), read).await.unwrap();
+    let answer = reader::answer(&settled(), &client(), Id::Null, read).await;
     assert!(
         !matches!(answer, Err(Failure::Get(_))),
         "BROKEN: the node can neither read the batch nor skip it"
