@@ -6,6 +6,8 @@
 
 **Fix.** The check fails only after half a minute in which the node followed the chain. Otherwise it is unknown, and names the client.
 
+**Not covered.** A client that stops before it has announced any slot looks like a chain that has yet to begin.
+
 **Test.** `silent_client`.
 
 **Cost.** None.

@@ -11,6 +11,7 @@ def reachable() -> dict[str, str]:
     return next((found for found in node.api.call("/v1/checks") if found["check"] == "reachable"), {})
 
 
+fleet.wait_slots()
 wait_for("peers get in", lambda: reachable().get("outcome") == "passed")
 fleet.chain.unreachable = {node.api}
 found = wait_for("it can no longer tell", lambda: (found := reachable())["outcome"] != "passed" and found)
