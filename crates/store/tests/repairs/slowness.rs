@@ -55,6 +55,36 @@ fn a_majority_that_says_absent_does_not_make_a_slot_lost_while_the_rest_are_sile
     assert_eq!(net.hosts[0].backlog, Backlog { pending: 1, lost: 0 });
 }
 
+/// Node 0's backlog three minutes after it restarts with a whole disk, while `down` of the other three
+/// validators are off. Slot 2 never had a blob, and the chain has yet to decide it.
+fn backlog_after_an_empty_slot(down: usize) -> Backlog {
+    let mut net = network(2, Timing::DEFAULT, [set(0, 0..4)]);
+    net.run_until(23);
+    net.decides = false;
+    net.run_until(35);
+    net.lengths.resize(30, 1000);
+    net.run_until(59);
+    (1..=down).for_each(|who| net.hosts[who].is_down = true);
+    net.run_until(83);
+    net.restart(0, 0);
+    net.run_until(83 + 180);
+    assert!((0..21).all(|slot| net.holds(0, slot) == (slot != 2)));
+    net.hosts[0].backlog
+}
+
+#[test]
+fn a_restart_is_ready_despite_an_undecided_empty_slot() {
+    assert_eq!(backlog_after_an_empty_slot(0), READY);
+}
+
+#[test]
+#[ignore = "known bug custody-72: an empty slot keeps the node unready"]
+fn a_restart_is_ready_despite_an_empty_slot_and_a_stopped_peer() {
+    let backlog = backlog_after_an_empty_slot(1);
+    assert!(backlog.lost == 0 && backlog.pending <= 1, "{backlog:?}");
+    assert_eq!(backlog, READY, "an empty slot keeps the node unready");
+}
+
 /// Node 0 restarts with a hundred slots, each of whose files takes it 300 ms to read.
 fn restarted_with_long_reads(change: impl FnOnce(&FakeFolder)) -> TestNet {
     let mut net = network(110, Timing::DEFAULT, [set(0, 0..3)]);
