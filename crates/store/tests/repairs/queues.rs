@@ -1,7 +1,7 @@
 //! What is owed and can be had goes first, and nothing hopeless crowds it out.
 
 use larkspur_protocol::{Backlog, Input};
-use larkspur_store::Folder;
+use larkspur_store::{FakeFolder, Folder};
 use larkspur_wire::Timing;
 
 use crate::net::TestNet;
@@ -57,8 +57,14 @@ fn slots_on_which_nobody_answers_do_not_hold_up_the_others() {
 
 /// A chain with slots of a minute has run for 100, and node 0 is restarted with two hours of custody.
 fn lengthened() -> TestNet {
+    lengthened_after(|_| {})
+}
+
+/// Like [`lengthened`], with a `change` to node 0's folder just before its restart.
+fn lengthened_after(change: impl FnOnce(&FakeFolder)) -> TestNet {
     let mut net = network(140, timing(60, 4), [set(0, 0..5)]);
     net.run_until(6010);
+    change(&net.hosts[0].folder);
     net.chain.network.timing = Timing::new(60_000, 4000, None, 7200).unwrap();
     net.restart(0, 0);
     net
@@ -102,6 +108,55 @@ fn a_new_disk_owes_nothing_that_had_expired_before_the_period_grew() {
     net.run_until(6500);
     assert!((50..100).all(|slot| net.holds(0, slot)));
     assert_eq!(net.hosts[0].backlog.lost, 0, "expired slots count as lost");
+}
+
+#[test]
+#[ignore = "known bug custody-70: expired slots count as lost"]
+fn a_node_that_was_long_down_owes_nothing_that_had_expired() {
+    let mut net = network(140, timing(60, 4), [set(0, 0..5)]);
+    net.run_until(1500);
+    net.hosts[0].is_down = true;
+    net.run_until(6010);
+    net.chain.network.timing = Timing::new(60_000, 4000, None, 7200).unwrap();
+    (0..5).for_each(|who| net.restart(who, 0));
+    net.run_until(6800);
+    assert!((50..100).all(|slot| net.holds(0, slot)));
+    assert_eq!(net.hosts[0].backlog.lost, 0, "expired slots count as lost");
+}
+
+/// Deletes those of a node's files whose names begin with `prefix`, and restarts it.
+fn restart_without(net: &mut TestNet, who: usize, prefix: &str) {
+    let folder = &net.hosts[who].folder;
+    let mut names = folder.list().unwrap();
+    names.retain(|name| name.starts_with(prefix));
+    assert!(!names.is_empty(), "node {who} has no {prefix}*");
+    names.iter().for_each(|name| folder.remove(name).unwrap());
+    folder.sync().unwrap();
+    net.restart(who, 0);
+}
+
+#[test]
+fn an_upgrade_owes_all_of_a_period_that_was_always_long() {
+    let two_hours = Timing::new(60_000, 4000, None, 7200).unwrap();
+    let mut net = network(140, two_hours, [set(0, 0..5)]);
+    net.run_until(6010);
+    // Earlier versions noted no period.
+    (0..5).for_each(|who| restart_without(&mut net, who, "period-"));
+    net.run_until(6100);
+    assert_eq!(net.hosts[0].backlog, READY);
+    (0..5).for_each(|who| restart_without(&mut net, who, "0000000000."));
+    net.run_until(6600);
+    assert_eq!(net.hosts[0].backlog, Backlog { pending: 0, lost: 1 });
+}
+
+#[test]
+fn old_evidence_is_no_sign_of_a_long_period() {
+    let mut net = lengthened_after(|folder| {
+        folder.create("0000000003.evidence").unwrap();
+        folder.sync().unwrap();
+    });
+    net.run_until(6500);
+    assert_eq!(net.hosts[0].backlog, READY);
 }
 
 /// Node 0 hears nothing of a rejected slot for a while, except perhaps for its manifest.
