@@ -31,7 +31,8 @@ pub fn population() -> Population {
     let mut population =
         Population::with(addresses, |seed| Arc::new(QuickKeys(seed))).trusting_silence();
     // If nobody could collude, one "yes" from each of two bands would rightly pass a count.
-    population.network.colluders_max = Share::from_thousandths(380).expect("a share");
+    // With more than these eight, and the one that may crash, no count could pass among so few.
+    population.network.colluders_max = Share::from_thousandths(350).expect("a share");
     population.chain.network = population.network;
     population
 }
