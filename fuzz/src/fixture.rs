@@ -37,6 +37,14 @@ pub fn population() -> Population {
     population
 }
 
+/// The network in which members stream. No count can pass with its nine colluders.
+pub fn streaming_population() -> Population {
+    let mut population = population().with_silence(larkspur_wire::Silence::Ignore);
+    population.network.colluders_max = Share::from_thousandths(380).expect("a share");
+    population.chain.network = population.network;
+    population
+}
+
 fn forged(population: &Population, slot: u64) -> Fixtures {
     let mut cells = extend(population.network.side, &blob(2)).unwrap();
     for column in [1, 6, 11] {

@@ -3,7 +3,7 @@
 
 use larkspur_grid::Axis;
 use larkspur_protocol::{Endpoint, EventKind, Node, NodeSettings};
-use larkspur_wire::{Ground, Message, Silence, Verdict};
+use larkspur_wire::{Ground, Message, Verdict};
 
 use super::peers::bare_pair;
 use super::{Play, Step, script};
@@ -38,7 +38,7 @@ pub fn start(net: &mut TestNet, settings: u8) {
     // Such a member streams even a short blob.
     let streams = settings & 4 != 0;
     if streams {
-        net.population = fixture::population().with_silence(Silence::Ignore).into();
+        net.population = fixture::streaming_population().into();
     }
     let holdable_bytes = (settings & 1 == 0).then_some(streams.into());
     let setup = net.population.setup(NODE, |who| settings & 2 == 0 || who % 3 != 0);
