@@ -1,9 +1,17 @@
 # open-4: a gateway cannot get a certificate or listings that it lacks from its sources
 
-**Fixed in part.** The archive's rounds check `settlement/`, and [the last hour is repaired](settlement-7.md). Terms and lists of puts are repaired at any age. A proof is served even if its slot's certificate is lost.
+**Showed.** A gateway that never heard a slot's shares, or lost its listings after their hour, answered 425 or 410 for good, beside a source that had both (real).
 
-**Open.** A gateway that never heard a slot's shares, or that loses its listings after their hour, cannot prove its payloads until its operator copies `settlement/` from another. A fix needs two more parts in the protocol between sources. It was not tried.
+**Cause.** Sources gave only parts of blobs.
 
-**Test.** The case `settlement_objects`, and the marked case `settlement_from_sources`.
+**Fix.** `/v1/history` has the parts `root`, `listings` and `handover`. A gateway asks for one when a client needs it, or when its archive's rounds find it damaged, and archives it. A certificate must be signed by a term that the gateway's own chain has named, and listings must have its root. A slot gets 410 only once every source says that it lacks it, and 503 until then, since a relay gives up at a 410.
+
+**Open** for a term that expired before the gateway was told of it. Anybody can make up a term, even one that hands over to a true one, so nothing vouches for it. A fix needs the consensus client to supply old terms, as it does old decisions.
+
+**Test.** The cases `settlement_from_sources` and `settlement_objects`. The marked one is `settlement_of_an_unknown_term`.
+
+**Cost.** Each request for something that is lacking goes on to the sources. A silent source delays a 425 by 2.5 s, and other refusals by 10 s. With sources, the proof of an unknown Keccak commitment first makes a get.
+
+**Rejected.** To compute old listings from the blob needs a source that keeps everything, and 32 MiB in place of at most 147 kB.
 
 **Found by.** The project's own review.

@@ -14,7 +14,9 @@
 //!
 //! Terms that have not expired, and their certificates of the last hour, are in memory too. They are
 //! served from there, so a failing archive stops no handover, and `repair` writes them again.
+//! What is in neither place is asked of the gateway's sources, by `fetching`.
 
+mod fetching;
 mod gathering;
 mod puts;
 mod repair;
@@ -24,12 +26,14 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use larkspur_gateway::Gateway;
-use larkspur_gateway::retrieval::archive::{Archive, ArchiveError};
+use larkspur_gateway::retrieval::archive::{Annex, Archive, ArchiveError};
 use larkspur_rollup::commitment::Commitment;
 use larkspur_settlement::{Certificate, Listings, PayloadProof, Term};
 use larkspur_wire::Malformed;
 use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 
+use self::fetching::FETCHES_MAX;
 use self::puts::Puts;
 use self::repair::Check;
 pub use self::status::Status;
@@ -49,6 +53,8 @@ pub enum Lacking {
     NotYet,
     #[error("that slot has left custody, and this gateway has nothing to prove it with")]
     Missed,
+    #[error("this gateway lacks that, and one of its `archive.sources` fails")]
+    Sources,
     #[error("the chain accepted no blob in that slot")]
     NoBlob,
     #[error("the blob that was certified in that slot does not hold this payload")]
@@ -68,6 +74,7 @@ pub struct Collector {
     certificates: Mutex<BTreeMap<Object, Certificate>>,
     checks: Mutex<BTreeMap<Object, Check>>,
     status: Mutex<Status>,
+    fetches: Semaphore,
 }
 
 /// An object under `settlement/`.
@@ -89,9 +96,9 @@ impl Object {
     fn name(self) -> String {
         match self {
             Self::Term(term) => format!("terms/{term}"),
-            Self::Handover(term) => format!("handovers/{term}"),
-            Self::Root(slot) => format!("roots/{slot}"),
-            Self::Listings(slot) => format!("listings/{slot}"),
+            Self::Handover(term) => Annex::Handover.name(term),
+            Self::Root(slot) => Annex::Root.name(slot),
+            Self::Listings(slot) => Annex::Listings.name(slot),
             Self::Put { term, slot } => format!("puts/{term}/{slot}"),
         }
     }
@@ -101,7 +108,8 @@ impl Collector {
     /// The collector that keeps the shares of `desk` in the archive of `gateway`.
     pub fn new(desk: Arc<Desk>, gateway: Arc<Gateway>) -> Arc<Self> {
         let (puts, certificates, checks, status) = Default::default();
-        Arc::new(Self { desk, gateway, puts, certificates, checks, status })
+        let fetches = Semaphore::new(FETCHES_MAX);
+        Arc::new(Self { desk, gateway, puts, certificates, checks, status, fetches })
     }
 
     /// The term with this `number`, or else that of the latest decision.
@@ -112,7 +120,7 @@ impl Collector {
             None => match self.read(Object::Term(number), Term::from_bytes).await {
                 Ok(Some(term)) => Ok(term),
                 // Its handover begins with it.
-                lacking => match self.handover(number).await {
+                lacking => match self.certificate_in(Object::Handover(number)).await {
                     Ok(Some(handover)) => Ok(handover.term),
                     _ => lacking?.ok_or(Lacking::Term),
                 },
@@ -133,12 +141,23 @@ impl Collector {
 
     /// The certificate by which `term` names its successor, if there is one yet.
     pub async fn handover(&self, term: u64) -> Result<Option<Certificate>, ArchiveError> {
-        self.certificate_in(Object::Handover(term)).await
+        let own = self.certificate_in(Object::Handover(term)).await;
+        let lacking = match own {
+            Ok(Some(_)) => return own,
+            Ok(None) => Lacking::NotYet,
+            Err(error) => error.into(),
+        };
+        self.fetch_handover(term, lacking).await.map(Some).or(own)
     }
 
     /// The certificate of the root of `slot`.
     pub async fn certificate(&self, slot: u64) -> Result<Certificate, Lacking> {
-        self.certificate_in(Object::Root(slot)).await?.ok_or_else(|| self.why_lacking(slot))
+        let lacking = match self.certificate_in(Object::Root(slot)).await {
+            Ok(Some(certificate)) => return Ok(certificate),
+            Ok(None) => self.why_lacking(slot),
+            Err(error) => error.into(),
+        };
+        self.fetch_root(slot, lacking).await
     }
 
     /// The slots that may have a payload. The oldest with a put comes first, since a relay has sent its
@@ -201,7 +220,10 @@ impl Collector {
             Err(_) if self.archive().damaged_annexes().contains(&Object::Root(slot).name()) => None,
             certificate => Some(certificate?.subject),
         };
-        let listings = listings?;
+        let listings = match (listings, certified) {
+            (Err(lacking), Some(subject)) => self.fetch_listings(slot, subject, lacking).await?,
+            (listings, _) => listings?,
+        };
         if certified.is_some_and(|subject| subject != listings.subject()) {
             return Err(Lacking::Disputed);
         }

@@ -58,6 +58,7 @@ use parking_lot::Mutex;
 use rangemap::RangeInclusiveSet;
 use tokio::time::timeout;
 
+pub use self::annex::Annex;
 pub(super) use self::receipt::Receipt;
 use super::record::{Evidence, Listing, Record};
 use crate::shared_work::SharedWork;

@@ -71,7 +71,8 @@ pub struct Ledger {
     pub state: NodeState,
     /// What is kept outside the archive.
     pub notebook: Notebook,
-    pub(super) sources: Sources,
+    /// The gateways from which this one fetches what it lacks.
+    pub sources: Sources,
     copies: copies::Copies,
     identity: identity::Identity,
     round: watch::Sender<backfill::Round>,

@@ -16,6 +16,7 @@ use larkspur_rollup::bundle::{HEAD_BYTES, Table, pack};
 use larkspur_rollup::proof::{AcceptedHeader, Proof};
 use larkspur_wire::{Cursor, Decision, Header, HeaderId, Network, PublicKey};
 
+use super::archive::Annex;
 use super::record::{Evidence, KEYS, Listing};
 
 /// What one gateway can ask another for, of one slot's blob.
@@ -29,6 +30,8 @@ pub enum Part {
     Segment(usize),
     /// The column with this number, for when another column of its segment is spoilt.
     Column(usize),
+    /// An object of settlement, whose check is another crate's.
+    Annex(Annex),
 }
 
 impl fmt::Display for Part {
@@ -38,6 +41,9 @@ impl fmt::Display for Part {
             Self::Manifest => out.write_str("manifest"),
             Self::Segment(number) => number.fmt(out),
             Self::Column(number) => write!(out, "column-{number}"),
+            Self::Annex(Annex::Root) => out.write_str("root"),
+            Self::Annex(Annex::Listings) => out.write_str("listings"),
+            Self::Annex(Annex::Handover) => out.write_str("handover"),
         }
     }
 }
@@ -51,10 +57,13 @@ impl FromStr for Part {
         let part = match (text, text.strip_prefix("column-")) {
             ("table", _) => Some(Self::Table),
             ("manifest", _) => Some(Self::Manifest),
+            ("root", _) => Some(Self::Annex(Annex::Root)),
+            ("listings", _) => Some(Self::Annex(Annex::Listings)),
+            ("handover", _) => Some(Self::Annex(Annex::Handover)),
             (_, Some(column)) => number(column).map(Self::Column),
             (_, None) => number(text).map(Self::Segment),
         };
-        part.ok_or("a part is `table`, `manifest`, `column-N` or the number of a segment")
+        part.ok_or("a part is `table`, `manifest`, `root`, `listings`, `handover`, `column-N` or the number of a segment")
     }
 }
 

@@ -1,7 +1,7 @@
 //! Other gateways, from which this one fetches the parts of blobs that it lacks.
 //!
-//! None is trusted. Invariant: a part leaves here only if it has passed its check in `parts`
-//! against a header that this gateway's own chain accepted. That a source lacks one counts for nothing.
+//! None is trusted. Invariant: a part leaves here only if it has passed its check against a header or
+//! a term that this gateway has from its own chain. That a source lacks one says nothing of the chain.
 
 mod http;
 
@@ -12,6 +12,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures_util::StreamExt;
+use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use larkspur_grid::Manifest;
 use larkspur_runtime::compute::compute;
@@ -21,6 +22,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
 use self::http::HttpSource;
+use super::archive::Annex;
 use super::parts::{Part, SignedManifest, check_table, is_segment};
 use super::record::Listing;
 
@@ -71,7 +73,8 @@ impl Sources {
         Self { sources: sources.into_iter().map(watch).collect() }
     }
 
-    pub(super) fn is_empty(&self) -> bool {
+    /// Whether there are none.
+    pub fn is_empty(&self) -> bool {
         self.sources.is_empty()
     }
 
@@ -131,6 +134,24 @@ impl Sources {
         self.fetch(slot, part, check).await
     }
 
+    /// What `check` makes of the first answer that passes it, for the `annex` of the slot or term `number`.
+    pub async fn annex<T: Send + 'static>(
+        &self,
+        annex: Annex,
+        number: u64,
+        check: impl Fn(Bytes) -> Option<T> + Clone + Send + Sync + 'static,
+    ) -> Option<T> {
+        self.fetch(number, Part::Annex(annex), check).await
+    }
+
+    /// Whether every source says that it lacks that, so that there is none to wait for.
+    pub async fn all_lack(&self, annex: Annex, number: u64) -> bool {
+        let asked = self.sources.iter();
+        let asked =
+            asked.map(|watched| timeout(TIMEOUT, watched.source.part(number, Part::Annex(annex))));
+        join_all(asked).await.iter().all(|answer| *answer == Ok(Ok(None)))
+    }
+
     /// Asks one source after another, the cheapest first, until an answer passes `check`. One that is slow holds up no other.
     async fn fetch<T: Send + 'static>(
         &self,
@@ -148,7 +169,7 @@ impl Sources {
                 watched.charge(asked_at.elapsed());
                 let checked = compute(bytes.len(), move || check(bytes)).await;
                 if checked.is_none() {
-                    watched.warn(slot, part, "its bytes do not match the accepted header");
+                    watched.warn(slot, part, "its bytes do not match what the chain says");
                 }
                 Some((rank, checked?))
             }

@@ -37,7 +37,9 @@ fn refuse(lacking: impl Into<Lacking>) -> Problem {
         Lacking::NoBlob | Lacking::Unlisted => StatusCode::NOT_FOUND,
         Lacking::Missed => StatusCode::GONE,
         Lacking::Term | Lacking::NotYet => StatusCode::TOO_EARLY,
-        Lacking::Disputed | Lacking::Archive(_) => StatusCode::SERVICE_UNAVAILABLE,
+        Lacking::Disputed | Lacking::Sources | Lacking::Archive(_) => {
+            StatusCode::SERVICE_UNAVAILABLE
+        }
     };
     Problem::new(status, lacking)
 }
@@ -128,7 +130,15 @@ async fn proof(
         path.map_err(Problem::bad_request)?.parse().map_err(Problem::bad_request)?;
     let Query(ProofQuery { slot, offset }) = query.map_err(Problem::bad_request)?;
     let _call = admit_get(&gateway, &limits, party)?;
-    let slots = collector.slots_of(&commitment).await.map_err(refuse)?;
+    let mut slots = collector.slots_of(&commitment).await.map_err(refuse)?;
+    // Only a get finds the slot of an old payload that a source alone has.
+    if slots.is_empty()
+        && slot.is_none()
+        && !gateway.ledger.sources.is_empty()
+        && let Ok((found, _)) = Box::pin(gateway.finder.prove_for(party, &commitment)).await
+    {
+        slots.push(found.accepted.context.slot);
+    }
     let proof = match slot {
         Some(slot) => collector.prove_in(slot, &commitment).await,
         None => collector.prove(&commitment, &slots).await,

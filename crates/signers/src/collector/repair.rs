@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 
+use larkspur_gateway::retrieval::archive::ArchiveError;
 use larkspur_settlement::{Certificate, Listings, Term};
 use tokio::time::{Instant, sleep};
 
@@ -62,7 +63,7 @@ impl Collector {
         );
     }
 
-    /// Repairs what the archive's own rounds have found lost or damaged, if it can be made at any age.
+    /// Repairs what the archive's own rounds have found lost or damaged, if it can be made at any age or fetched.
     async fn repair_reported(&self) {
         loop {
             for name in self.archive().damaged_annexes() {
@@ -72,6 +73,10 @@ impl Collector {
                         let Ok(term) = self.term(Some(number)).await else { continue };
                         term.to_bytes()
                     }
+                    Some((folder, number)) if let Ok(number) = number.parse() => {
+                        self.fetch_again(folder, number).await;
+                        continue;
+                    }
                     _ => continue,
                 };
                 if self.archive().annex(&name, &content).await.is_ok() {
@@ -79,6 +84,19 @@ impl Collector {
                 }
             }
             sleep(self.desk.network.timing.slot()).await;
+        }
+    }
+
+    /// Asks for the object `folder/number` as a client would, so that a source's copy is archived.
+    async fn fetch_again(&self, folder: &str, number: u64) {
+        match folder {
+            _ if self.gateway.ledger.sources.is_empty() => {}
+            "handovers" => _ = self.handover(number).await,
+            "roots" => _ = self.certificate(number).await,
+            "listings" if let Ok(Certificate { subject, .. }) = self.certificate(number).await => {
+                _ = self.fetch_listings(number, subject, ArchiveError::Damaged.into()).await;
+            }
+            _ => {}
         }
     }
 

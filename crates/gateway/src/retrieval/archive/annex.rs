@@ -1,4 +1,6 @@
 //! The archive's objects under `settlement/`, whose content is another crate's.
+//!
+//! A foreign archive, such as an unmounted volume, shows no object to be missing. A relay would give its root up.
 
 use std::collections::BTreeSet;
 
@@ -8,6 +10,28 @@ use larkspur_rollup::bundle::Digest;
 
 use super::{Archive, ArchiveError, Receipt, Result};
 
+/// A kind of object under `settlement/` that gateways give each other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Annex {
+    /// The certificate of a slot's root.
+    Root,
+    /// The true listings of a slot's blob.
+    Listings,
+    /// The certificate by which a term names its successor.
+    Handover,
+}
+
+impl Annex {
+    /// The name in `settlement/` of that of the slot, or the term, with this `number`.
+    pub fn name(self, number: u64) -> String {
+        match self {
+            Self::Root => format!("roots/{number}"),
+            Self::Listings => format!("listings/{number}"),
+            Self::Handover => format!("handovers/{number}"),
+        }
+    }
+}
+
 impl Archive {
     /// Reads `settlement/NAME`.
     pub async fn annexed(&self, name: &str) -> Result<Bytes> {
@@ -16,7 +40,10 @@ impl Archive {
         if object == Err(ArchiveError::Damaged) {
             self.note_damaged(&name, ArchiveError::Damaged);
         }
-        object
+        match object {
+            Err(ArchiveError::Missing) if self.is_foreign() => Err(ArchiveError::Unreachable),
+            object => object,
+        }
     }
 
     /// Writes `settlement/NAME` durably, in place of any other object.
@@ -34,7 +61,8 @@ impl Archive {
 
     /// The numbers that name the objects in `settlement/FOLDER`.
     pub async fn annexed_in(&self, folder: &str) -> Result<BTreeSet<u64>> {
-        self.slots_in(&format!("settlement/{folder}")).try_collect().await
+        let numbers = self.slots_in(&format!("settlement/{folder}")).try_collect().await;
+        if self.is_foreign() { Err(ArchiveError::Unreachable) } else { numbers }
     }
 
     /// Whether a gateway on this archive has confirmed a put in `slot`.

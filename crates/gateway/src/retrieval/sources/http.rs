@@ -36,6 +36,8 @@ impl Source for HttpSource {
         match answer.status() {
             StatusCode::OK => {}
             StatusCode::NO_CONTENT => return Ok(None),
+            // A gateway of an earlier version has no such parts.
+            StatusCode::BAD_REQUEST if matches!(part, Part::Annex(_)) => return Ok(None),
             status => return Err(format!("it answered {status}")),
         }
         let declared = answer.content_length().unwrap_or(0) as usize;

@@ -82,7 +82,7 @@ impl Source for Peer {
                 bytes = match part {
                     Part::Table => encode_table(evidence, blob).unwrap(),
                     Part::Manifest => SignedManifest::from(evidence).encode(),
-                    Part::Segment(_) | Part::Column(_) => blob.into(),
+                    Part::Segment(_) | Part::Column(_) | Part::Annex(_) => blob.into(),
                 };
             }
         }

@@ -1,0 +1,123 @@
+//! Fetches from the gateway's sources the certificates and listings that it lacks, and archives them.
+//!
+//! No source is trusted. Invariant: a certificate counts only if a term that this gateway's own chain
+//! has named signed it, and listings only if they have the root that such a certificate names.
+
+use std::time::Duration;
+
+use larkspur_gateway::retrieval::archive::Annex;
+use larkspur_settlement::{Certificate, Listings, Subject, Term};
+use tokio::time::timeout;
+
+use super::{Collector, Lacking, Object};
+
+/// How many fetches may run at once. A source can make each take 1 MiB.
+pub(super) const FETCHES_MAX: usize = 8;
+/// How long a client waits for the sources. That is less than a relay waits for the gateway.
+const FETCHED_WITHIN: Duration = Duration::from_secs(10);
+/// The same for what the gateway may yet make itself, so that a silent source holds up no relay for long.
+const RECENT_FETCHED_WITHIN: Duration = Duration::from_millis(2500);
+
+impl Collector {
+    /// The certificate of the root of `slot`, which is `lacking` here.
+    pub(super) async fn fetch_root(
+        &self,
+        slot: u64,
+        lacking: Lacking,
+    ) -> Result<Certificate, Lacking> {
+        self.may_fetch(lacking)?;
+        let term = self.term_of(slot).await?.ok_or(lacking)?;
+        let is_of_slot =
+            move |subject| matches!(subject, Subject::Root { slot: named, .. } if named == slot);
+        let check = move |bytes: &[u8]| signed_by(term, is_of_slot, bytes);
+        let certificate = self.fetch(Annex::Root, slot, lacking, check).await?;
+        self.checks.lock().remove(&Object::Root(slot));
+        Ok(certificate)
+    }
+
+    /// The handover of the term with this `number`, which is `lacking` here, if that is due.
+    pub(super) async fn fetch_handover(
+        &self,
+        number: u64,
+        lacking: Lacking,
+    ) -> Result<Certificate, Lacking> {
+        self.may_fetch(lacking)?;
+        let due =
+            self.desk.handovers().into_iter().find(|[roster, _]| roster.term.number == number);
+        let [term, next] = due.ok_or(lacking)?.map(|roster| roster.term);
+        let check = move |bytes: &[u8]| {
+            signed_by(term, |subject| subject == Subject::Handover(next), bytes)
+        };
+        let certificate = self.fetch(Annex::Handover, number, lacking, check).await?;
+        self.checks.lock().remove(&Object::Handover(number));
+        Ok(certificate)
+    }
+
+    /// The listings of `slot`, which are `lacking` here, and whose root is `certified`.
+    pub(super) async fn fetch_listings(
+        &self,
+        slot: u64,
+        certified: Subject,
+        lacking: Lacking,
+    ) -> Result<Listings, Lacking> {
+        self.may_fetch(lacking)?;
+        let check = move |bytes: &[u8]| {
+            Listings::from_bytes(bytes).ok().filter(|listings| listings.subject() == certified)
+        };
+        self.fetch(Annex::Listings, slot, lacking, check).await
+    }
+
+    /// Fails with `lacking` unless a source could help.
+    fn may_fetch(&self, lacking: Lacking) -> Result<(), Lacking> {
+        let is_useless = lacking == Lacking::NoBlob || self.gateway.ledger.sources.is_empty();
+        if is_useless { Err(lacking) } else { Ok(()) }
+    }
+
+    async fn fetch<T: Send + 'static>(
+        &self,
+        annex: Annex,
+        number: u64,
+        lacking: Lacking,
+        check: impl Fn(&[u8]) -> Option<T> + Clone + Send + Sync + 'static,
+    ) -> Result<T, Lacking> {
+        // A relay gives up a root that has been missed, so it must not be told that while a source is down.
+        let unanswered = if lacking == Lacking::Missed { Lacking::Sources } else { lacking };
+        let ask = async {
+            let (sources, _turn) = (&self.gateway.ledger.sources, self.fetches.acquire().await);
+            match sources.annex(annex, number, move |bytes| Some((check(&bytes)?, bytes))).await {
+                Some(found) => Ok(found),
+                None if unanswered != lacking && sources.all_lack(annex, number).await => {
+                    Err(lacking)
+                }
+                None => Err(unanswered),
+            }
+        };
+        let limit = if lacking == Lacking::NotYet { RECENT_FETCHED_WITHIN } else { FETCHED_WITHIN };
+        let (found, bytes) = timeout(limit, Box::pin(ask)).await.unwrap_or(Err(unanswered))?;
+        // If this fails, the archive reports it, and the next request fetches the object again.
+        _ = self.archive().annex(&annex.name(number), &bytes).await;
+        Ok(found)
+    }
+
+    /// The last term that this gateway knows to begin at or before `slot`.
+    async fn term_of(&self, slot: u64) -> Result<Option<Term>, Lacking> {
+        if let Some(roster) = self.desk.roster_of(slot) {
+            return Ok(Some(roster.term));
+        }
+        let numbers = Vec::from_iter(self.archive().annexed_in("terms").await?);
+        let (mut rest, mut found) = (&numbers[..], None);
+        while let (before, [middle, after @ ..]) = rest.split_at(rest.len() / 2) {
+            let term = self.term(Some(*middle)).await?;
+            (rest, found) =
+                if term.first_slot <= slot { (after, Some(term)) } else { (before, found) };
+        }
+        Ok(found)
+    }
+}
+
+/// The certificate in `bytes`, if its subject is `wanted` and a quorum of `term` has signed it.
+fn signed_by(term: Term, wanted: impl Fn(Subject) -> bool, bytes: &[u8]) -> Option<Certificate> {
+    Certificate::from_bytes(bytes).ok().filter(|certificate| {
+        certificate.term == term && wanted(certificate.subject) && certificate.check().is_ok()
+    })
+}
