@@ -6,8 +6,12 @@
 
 **Fix.** In [the relay's rounds](../relay-rounds.md) a handover waits for each root that it would shut out, while that may still be had and the expiry is far. The relay of one payload runs the same rounds.
 
-**Test.** `handovers_wait_for_the_roots_…`, `an_undone_handover_…` and `settling_one_payload_…`, in `crates/relay/tests/stories`.
+A handover also waits until another account's older roots are final, since a reorganisation could mine the two in the other order. It waits half a second for each slot of its term, from 24 s to 25 minutes. That covers finality with terms of 2,300 slots or more.
 
-**Cost.** The relay of one payload also pays for its gateway's roots that it would otherwise shut out.
+**Open** for shorter terms, and while Ethereum has no finality. To wait for finality there would leave the contract ever further behind, until it expired. To send each such root again from the handover's account would fix their order, but would double a second relay's transactions. Only a contract that takes the roots of every unexpired term would end it.
+
+**Test.** `a_deep_reorganisation_shuts_out_no_root_of_a_long_term`, its marked twin `…_of_a_short_term`, `handovers_wait_for_the_roots_…`, `an_undone_handover_…` and `settling_one_payload_…`, in `crates/relay/tests/stories`.
+
+**Cost.** The relay of one payload also pays for its gateway's roots that it would otherwise shut out. A relay that starts reads each older root twice.
 
 **Found by.** A tester, on real processes.

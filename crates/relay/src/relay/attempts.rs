@@ -23,6 +23,9 @@ const RIVAL_WITHIN: Duration = Duration::from_secs(30);
 const PAUSE_MAX: Duration = Duration::from_secs(20);
 /// The same if the gateway says that it will never have it. Its operator may yet restore a backup.
 const LONG_PAUSE_MAX: Duration = Duration::from_mins(20);
+/// How long the contract may refuse a root before it is given up. A gateway may find a better
+/// certificate for a slot of its last hour.
+const REFUSED_FOR_MAX: Duration = Duration::from_hours(1);
 /// How long a certificate may be "not yet" there before that is worth a warning.
 const QUIET_FOR: Duration = Duration::from_mins(2);
 
@@ -33,15 +36,15 @@ pub(super) struct Attempts {
     deferred_at: Option<Instant>,
     /// The first and the last of its failures in a row.
     pub failed_at: Option<(Instant, Instant)>,
-    /// Whether the gateway has last said that it will never have its certificate.
+    /// Whether the gateway has last said that it will never have its certificate, or has long given one that is refused.
     pub is_gone: bool,
     pub due_at: Option<Instant>,
 }
 
 /// What is to be done about an item.
 pub(super) enum Step {
-    /// Nothing, since the contract has it.
-    Done,
+    /// Nothing, since the contract has it as of the block with this number.
+    Done(u64),
     /// It is left to another relay for now.
     Defer,
     Send(Call),
@@ -101,7 +104,7 @@ impl Relay<'_> {
             self.forget(item);
         }
         match step {
-            Ok(Step::Done) => return true,
+            Ok(Step::Done(_)) => return true,
             Ok(Step::Defer) => {
                 after.deferred_at.get_or_insert(now);
                 after.due_at = Some(now + 2 * POLL_EVERY);
@@ -114,7 +117,11 @@ impl Relay<'_> {
             }
             Err(error) => {
                 after.failed_at = Some((first_failure, now));
-                after.is_gone = matches!(error, RelayError::Gateway(Unserved::Never(_)));
+                after.is_gone = match error {
+                    RelayError::Gateway(Unserved::Never(_)) => true,
+                    RelayError::Refused(Item::Root(_), _) => now - first_failure >= REFUSED_FOR_MAX,
+                    _ => false,
+                };
                 after.due_at =
                     Some(now + pause.min(if after.is_gone { LONG_PAUSE_MAX } else { PAUSE_MAX }));
                 match error {

@@ -18,11 +18,12 @@ use crate::view::View;
 
 /// A handover goes with half of the time to spare that it had when it was first seen, within these bounds.
 const SPARE: (Duration, Duration) = (Duration::from_mins(1), Duration::from_hours(2));
-/// How long a handover waits for a root that keeps failing. A gateway repairs only its last hour.
-const REPAIRED_WITHIN: Duration = Duration::from_hours(1);
-/// How long another account's root must have been in the contract. If a reorganisation undid both
-/// it and the handover, they could be mined again in either order. An account's own keep their order.
-const BURIED_AFTER: Duration = Duration::from_secs(24);
+/// How long a handover waits for another account's root to become final, for each slot of its term. If a
+/// reorganisation undid both, they could be mined again in either order, while an account's own keep theirs.
+/// This is a quarter of the shortest slot, so that the contract keeps up with terms of any length.
+const BURIAL_PER_SLOT: Duration = Duration::from_millis(500);
+/// The bounds of that wait. Finality takes up to 19 minutes, unless Ethereum has lost it.
+const BURIAL: (Duration, Duration) = (Duration::from_secs(24), Duration::from_mins(25));
 
 /// A handover that the gateway has served.
 pub(super) struct Hold {
@@ -31,8 +32,8 @@ pub(super) struct Hold {
     first_slot: u64,
     /// The Unix second at which it waits no longer.
     deadline: u64,
-    /// Since when the gateway has served it without a break.
-    served_since: Option<Instant>,
+    /// How long it waits for another account's root to become final.
+    burial: Duration,
 }
 
 impl Relay<'_> {
@@ -55,7 +56,6 @@ impl Relay<'_> {
             return None;
         }
         let Some(bytes) = served.and_then(|served| served.handover) else {
-            self.holds.entry(term).and_modify(|hold| hold.served_since = None);
             if self.goal.is_some() {
                 self.troubles.insert(Concern::Item(item), format!("{item} has no certificate yet"));
             }
@@ -70,13 +70,13 @@ impl Relay<'_> {
         let spare = (self.time_until(expiry) / 2).clamp(SPARE.0, SPARE.1);
         let (first_slot, deadline) =
             (view.newest.first_slot, expiry.saturating_sub(spare.as_secs()));
-        let hold = self.holds.entry(term).or_insert(Hold {
+        let slots = next.first_slot.saturating_sub(first_slot).try_into().unwrap_or(u32::MAX);
+        self.holds.entry(term).or_insert(Hold {
             certificate: certificate.clone(),
             first_slot,
             deadline,
-            served_since: None,
+            burial: (BURIAL_PER_SLOT * slots).clamp(BURIAL.0, BURIAL.1),
         });
-        hold.served_since.get_or_insert_with(Instant::now);
         Some(certificate)
     }
 
@@ -102,16 +102,14 @@ impl Relay<'_> {
         if self.outbox.is_waiting(item) || self.attempts_at(item).due_at > Some(Instant::now()) {
             return;
         }
-        let served_since = self.holds[&view.newest.number].served_since;
-        let hopeless_at = served_since.unwrap_or_else(Instant::now) + REPAIRED_WITHIN;
-        let lacks_list = !knows_older_roots && Instant::now() < hopeless_at;
+        let burial = self.holds[&view.newest.number].burial;
         let older = self.roots.older(view);
         let awaited =
-            Vec::from_iter(older.filter(|&(slot, taken)| self.awaits(slot, taken, hopeless_at)));
-        if is_last_call || (awaited.is_empty() && !lacks_list) {
+            Vec::from_iter(older.filter(|&(slot, taken)| self.awaits(slot, taken, burial)));
+        if is_last_call || (awaited.is_empty() && knows_older_roots) {
             let step = self.plan(item, &handover, self.handover_deadline(view)).await;
             self.take(view, item, step).await;
-        } else if lacks_list
+        } else if !knows_older_roots
             || awaited
                 .iter()
                 .any(|(slot, _)| self.attempts_at(Item::Root(*slot)).failed_at.is_some())
@@ -123,13 +121,11 @@ impl Relay<'_> {
     }
 
     /// Whether a handover should wait for the older root of `slot`.
-    fn awaits(&self, slot: u64, taken: Option<Taken>, hopeless_at: Instant) -> bool {
+    fn awaits(&self, slot: u64, taken: Option<Taken>, burial: Duration) -> bool {
         let Some(Taken { block, at }) = taken else {
-            let attempts = self.attempts_at(Item::Root(slot));
-            return !attempts.is_gone
-                && attempts.failed_at.is_none_or(|(_, last)| last < hopeless_at);
+            return !self.attempts_at(Item::Root(slot)).is_gone;
         };
-        at.elapsed() < BURIED_AFTER
+        at.elapsed() < burial
             && self.finalized.is_none_or(|finalized| finalized.number.0 < block)
             && !self.outbox.has_sent(Item::Root(slot))
     }

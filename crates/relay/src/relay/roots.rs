@@ -148,8 +148,8 @@ impl Relay<'_> {
             }
             let steps = join_all(slots.iter().map(|&slot| self.look_at(view, slot))).await;
             for (slot, step) in slots.into_iter().zip(steps) {
-                if matches!(step, Ok(Step::Done)) {
-                    let taken = Taken { block: view.block.number.0, at: Instant::now() };
+                if let Ok(Step::Done(block)) = step {
+                    let taken = Taken { block, at: Instant::now() };
                     self.roots.slots.insert(slot, Some(taken));
                 }
                 if !self.take(view, Item::Root(slot), step).await {
@@ -190,7 +190,16 @@ impl Relay<'_> {
 
     async fn look_at(&self, view: &View, slot: u64) -> Result<Step> {
         if self.contract.has_root(slot, &view.block).await? {
-            return Ok(Step::Done);
+            // A handover waits for older roots to become final, and a new relay has not seen their age.
+            return Ok(match self.finalized {
+                Some(finalized)
+                    if slot < view.newest.first_slot
+                        && self.contract.has_root(slot, &finalized).await.unwrap_or(false) =>
+                {
+                    Step::Done(finalized.number.0)
+                }
+                _ => Step::Done(view.block.number.0),
+            });
         }
         let ServedRoot { certificate, .. } = get(self.source, format!("slots/{slot}")).await?;
         let certificate = certificate_of(Item::Root(slot), &certificate)?;

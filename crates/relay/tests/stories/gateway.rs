@@ -22,6 +22,8 @@ pub struct Gateway {
     pub next_slot: u64,
     /// The slots that have no certificate yet.
     pub uncertified: BTreeSet<u64>,
+    /// The slots that have left custody without one.
+    pub missed: BTreeSet<u64>,
     /// The slots that it lists under every term.
     pub misfiled: BTreeSet<u64>,
     /// The paths at which it fails.
@@ -119,6 +121,9 @@ impl Gateway {
                         .collect(),
                     incomplete: (!self.omits_previous).then_some(false),
                 })
+            }
+            ("slots", slot) if self.missed.contains(&slot.parse().unwrap()) => {
+                return Err(Unserved::Never("it has left custody".into()));
             }
             ("slots", slot) => {
                 let slot = certified(slot.parse().unwrap())?;

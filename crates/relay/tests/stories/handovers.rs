@@ -42,7 +42,7 @@ fn a_handover_goes_well_before_the_expiry_whatever_fails() {
 }
 
 #[test]
-fn a_root_that_fails_for_an_hour_is_reported_lost_once_that_is_final() {
+fn a_root_that_leaves_custody_uncertified_is_reported_lost_once_that_is_final() {
     play(DAY_S, async |world| {
         let slot = world.put_many(3)[1];
         world.state().gateway.uncertified.insert(slot);
@@ -51,6 +51,7 @@ fn a_root_that_fails_for_an_hour_is_reported_lost_once_that_is_final() {
         world.start_relay(0);
         pass(3600).await;
         assert_eq!(world.term(), 1);
+        world.state().gateway.missed.insert(slot);
         world.expect_within(90, "the handover is in", || world.term() == 2).await;
         pass(60 * BLOCK_S).await;
         assert_eq!(lost(&world), []);
@@ -189,5 +190,84 @@ fn older_roots_fill_the_gap_before_a_handover_that_an_earlier_run_left_waiting()
         world.state().gateway.puts.insert(newer);
         world.start_relay(0);
         world.expect_settled_within(5 * BLOCK_S).await;
+    });
+}
+
+#[test]
+fn no_outage_that_ends_well_before_the_expiry_loses_a_root() {
+    for failing in [Some("slots/1"), Some("terms/0"), None] {
+        play(DAY_S, async |world| {
+            world.begin_term(1, DAY_S);
+            let relay = world.start_relay(0);
+            world.expect_settled_within(2 * BLOCK_S).await;
+            relay.abort();
+            world.state().gateway.puts.insert(1);
+            match failing {
+                Some(path) => world.state().gateway.damaged.insert(path.into()),
+                None => world.state().gateway.uncertified.insert(1),
+            };
+            world.begin_term(2, DAY_S);
+            world.put();
+            world.start_relay(0);
+            pass(2 * 3600).await;
+            world.state().gateway.uncertified.clear();
+            world.state().gateway.damaged.clear();
+            world.expect_settled_within(8 * BLOCK_S).await;
+        });
+    }
+}
+
+/// One account sends a root a whole term of so many `slots` late, and another is to send the handover.
+/// Five minutes later a reorganisation undoes both, and loses the root's transaction.
+fn undo_a_late_root(slots: u64) {
+    play(DAY_S, async |world| {
+        let slot = world.put();
+        world.begin_term(1, DAY_S);
+        world.state().gateway.uncertified.insert(slot);
+        let first = world.start_relay(0);
+        pass(2 * BLOCK_S).await;
+        let kept = world.state().chain.blocks.len();
+        world.state().gateway.uncertified.clear();
+        world.expect_settled_within(3 * BLOCK_S).await;
+        first.abort();
+        world.state().gateway.next_slot += slots;
+        world.begin_term(2, DAY_S);
+        world.start_relay(1);
+        pass(300).await;
+        {
+            let state = &mut *world.state();
+            state.chain.undo(state.chain.blocks.len() - kept, false);
+            state.chain.pool.retain(|(account, _), _| *account != 0);
+            state.chain.mine(state.now());
+        }
+        pass(10 * BLOCK_S).await;
+        assert!(world.unsettled().is_empty(), "BROKEN: the handover has shut out the undone root");
+        assert_eq!(world.term(), 2);
+    });
+}
+
+#[test]
+fn a_deep_reorganisation_shuts_out_no_root_of_a_long_term() {
+    undo_a_late_root(7200);
+}
+
+#[test]
+#[ignore = "known bug settlement-9: BROKEN: the handover has shut out the undone root"]
+fn a_deep_reorganisation_shuts_out_no_root_of_a_short_term() {
+    undo_a_late_root(15);
+}
+
+#[test]
+fn a_restarted_relay_does_not_wait_for_roots_that_are_final() {
+    play(DAY_S, async |world| {
+        world.put_many(20);
+        world.begin_term(1, DAY_S);
+        let first = world.start_relay(0);
+        pass(100 * BLOCK_S).await;
+        first.abort();
+        world.state().gateway.next_slot += 7200;
+        world.begin_term(2, DAY_S);
+        world.start_relay(1);
+        world.expect_settled_within(3 * BLOCK_S).await;
     });
 }
