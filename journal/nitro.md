@@ -9,7 +9,7 @@ Nitro counts a batch as empty for good if a provider's error has the words "cert
 | If that block's state is pruned, judge at the final block | An archive node would have been needed to sync. A missing receipt counts only if the batch's block is the final one or its ancestor. |
 | Every error has a fixed text, and the cause goes to the log | To pass on the Ethereum node's message, or the JSON parser's, lets either empty a batch. The test's node fails with those very words. |
 | The zero hash as a block can give "valid", and no "invalid" for a missing receipt | Nitro's poster reads its batch back with that hash before it posts. To demand a known block would have stopped every poster. |
-| A store waits for finality | It limits a poster to about 17 kB/s (*derived*: 16 MiB in 16 minutes). But a relay that is mined again has another anchor, and the batch is lost. `gateway.nitro.depth` chooses. |
+| A store waits for finality | It limits a poster to about 17 kB/s (*derived*: 16 MiB in 16 minutes). But a relay that is mined again has another anchor, and the batch is lost. So [no lesser depth is taken](bugs/open-2.md). |
 | A JWT is signed with an API key | A secret of its own would have had no name, quota or bill. |
 | jsonrpsee's formats, on the gateway's own server | Its server reads bodies and keeps answers outside the rations of memory. |
 | A repeated start of a stream opens another | Nitro's receiver refuses it. The hash in that call authenticates nothing, and a client that lost the answer would be refused too. |

@@ -24,6 +24,8 @@ use crate::failure::Failure;
 const HEAD_AGE_MAX_S: u64 = 300;
 /// How long a node may take to show a new block. That allows for two missed ones.
 const NEXT_BLOCK_WITHIN: Duration = Duration::from_secs(40);
+/// A node must have so many blocks before a batch, a day's, to show that its anchor is no block's hash.
+const HISTORY_BLOCKS: u64 = 7200;
 
 const NO_CONTRACT: Failure =
     Failure::NotNow("the Ethereum node shows no settlement contract there");
@@ -32,20 +34,13 @@ const BEHIND: Failure = Failure::NotNow("the Ethereum node is behind");
 const NOT_FINAL: Failure =
     Failure::NotNow("the Ethereum node cannot show the batch's block as final");
 
-/// How deep in Ethereum a root must be before a certificate quotes it. If its block is replaced after
-/// that, the batch counts as empty.
-///
-/// A lesser depth makes a store up to 19 minutes shorter (derived). The default is the greatest, because
-/// the others can lose a batch. Use them only on a chain that never replaces a block, or in a test. See
-/// journal/nitro.md.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+/// How deep in Ethereum a root is. A certificate quotes only a final one, since a root that is mined
+/// again has another anchor, and the batch would then count as empty.
+#[derive(Clone, Copy, Serialize)]
 #[serde(rename_all = "lowercase")]
-pub enum Depth {
+pub(crate) enum Depth {
     /// In a block that is final.
-    #[default]
     Finalized,
-    /// In a block that is justified.
-    Safe,
     /// In any block.
     Latest,
 }
@@ -80,8 +75,8 @@ pub struct Contract {
     pub address: Address,
     /// The contracts before it, in any order. It is `None` if the operator has not said whether there are any.
     pub earlier: Option<Vec<Earlier>>,
-    /// What a store waits for.
-    pub depth: Depth,
+    /// Whether the gateway may have served a contract that is neither this one nor in `earlier`.
+    pub has_unlisted: bool,
 }
 
 pub(crate) fn unix_s() -> u64 {
@@ -145,11 +140,12 @@ impl Contract {
     ) -> Result<bool, Failure> {
         let (slot, is_unposted) = (certificate.proof.slot(), block == Hash::default());
         // A poster reads its batch back before it posts it, and then names no block.
-        if is_unposted && certificate.is_valid(self.receipt_at(slot, self.depth).await?) {
+        if is_unposted && certificate.is_valid(self.receipt_at(slot, Depth::Finalized).await?) {
             return Ok(true);
         }
         // A node must show that it has the block, and not merely fail to object to its hash.
-        let receipt = match self.number_in_chain(block).await? {
+        let number = self.number_in_chain(block).await?;
+        let receipt = match number {
             Some(number) => self.deciding_receipt(slot, block, number).await?,
             // A final receipt decides for any block, if it is known which contract's that must be.
             None if is_unposted || self.earlier().next().is_none() => {
@@ -157,7 +153,11 @@ impl Contract {
             }
             None => return Err(NOT_FINAL),
         };
-        self.verdict(certificate, receipt).await
+        let number = match is_unposted {
+            true => Some(self.block(json!(Depth::Latest)).await?.number.0),
+            false => number,
+        };
+        self.verdict(certificate, receipt, number).await
     }
 
     /// What the contract would say of `certificate` in a dispute now. A dispute may call an earlier
@@ -173,7 +173,7 @@ impl Contract {
             }
         }
         let receipt = self.receipt(self.address, slot, at_hash(head.hash.0)).await?;
-        match self.verdict(certificate, receipt).await? {
+        match self.verdict(certificate, receipt, Some(head.number.0)).await? {
             false if is_behind => Err(BEHIND),
             is_valid => Ok(is_valid),
         }
@@ -224,29 +224,41 @@ impl Contract {
         }
     }
 
-    /// Whether `receipt` makes `certificate` valid.
+    /// Whether `receipt` makes `certificate` valid, in the block with this `number` if that is known.
     ///
-    /// An operator may have replaced `contract` and not named the old one. A certificate's anchor shows
-    /// in which block its root was taken, so it is called invalid only if no contract took one there.
+    /// An operator may have replaced `contract` and not named the old one, whose batches must stay valid.
     async fn verdict(
         &self,
         certificate: &NitroCertificate,
         receipt: Option<Receipt>,
+        number: Option<u64>,
     ) -> Result<bool, Failure> {
-        if self.earlier.is_none()
+        if (self.earlier.is_none() || self.has_unlisted)
             && receipt.is_none_or(|receipt| receipt.anchor != certificate.anchor)
-            && let Some(before) = self.number_in_chain(certificate.anchor).await?
-            && let taken_in = self.block(json!(format!("{:#x}", before + 1))).await?
-            && taken_in
-                .logs_bloom
-                .is_none_or(|Hex(bloom)| abi::may_have_taken_root(&bloom, certificate.proof.slot()))
+            && self.may_be_anothers(certificate, number.ok_or(NOT_FINAL)?).await?
         {
-            const WHY: &str = "another settlement contract may hold the batch valid; list the chain's \
+            const WHY: &str = "another settlement contract may hold the batch valid; list all of the chain's \
                 earlier contracts in `gateway.nitro.earlier`, or set that to [] if it has had none";
-            tracing::error!(slot = certificate.proof.slot(), block = before + 1, "{WHY}");
+            tracing::error!(slot = certificate.proof.slot(), anchor = %Hex(certificate.anchor), "{WHY}");
             return Err(Failure::NotNow(WHY));
         }
         Ok(certificate.is_valid(receipt))
+    }
+
+    /// Whether any contract may have taken the root of `certificate` in the block after its anchor.
+    /// It fails if the node has dropped the blocks shortly before `number`, which the anchor may name.
+    async fn may_be_anothers(
+        &self,
+        certificate: &NitroCertificate,
+        number: u64,
+    ) -> Result<bool, Failure> {
+        let Some(before) = self.number_in_chain(certificate.anchor).await? else {
+            self.block(json!(format!("{:#x}", number.saturating_sub(HISTORY_BLOCKS)))).await?;
+            return Ok(false);
+        };
+        let bloom = self.block(json!(format!("{:#x}", before + 1))).await?.logs_bloom;
+        Ok(bloom
+            .is_none_or(|Hex(bloom)| abi::may_have_taken_root(&bloom, certificate.proof.slot())))
     }
 
     /// The number of `block`, if it is on the chain that the node follows.

@@ -29,5 +29,5 @@ mod text;
 mod writer;
 
 pub use self::backend::Backend;
-pub use self::contract::{Contract, Depth, Earlier};
+pub use self::contract::{Contract, Earlier};
 pub use self::routes::routes;

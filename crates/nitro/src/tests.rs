@@ -27,7 +27,7 @@ use crate::reader::{self, is_valid_now};
 use crate::routes::Provider;
 use crate::socket::Output;
 use crate::writer::Writer;
-use crate::{Backend, Contract, Depth};
+use crate::{Backend, Contract};
 
 const BATCH: Bytes = Bytes::from_static(b"batch");
 const SLOT: Duration = Duration::from_secs(12);
@@ -73,7 +73,7 @@ impl Model {
             ethereum: Ethereum(Arc::new(self)),
             address: CONTRACT,
             earlier: None,
-            depth: Depth::Finalized,
+            has_unlisted: false,
         }
     }
 
@@ -163,6 +163,25 @@ impl Backend for Model {
 
     async fn has_handovers(&self, from: u64, to: u64) -> bool {
         from >= to
+    }
+}
+
+/// A node that has dropped every block but its latest.
+struct PrunedNode;
+
+impl Transport for PrunedNode {
+    fn request(
+        &self,
+        method: &'static str,
+        parameters: Value,
+    ) -> Pin<Box<dyn Future<Output = Result<Value, EthereumError>> + Send>> {
+        let kept = [json!("latest"), json!("finalized"), json!("0x9"), json!(Hex([9; 32]))];
+        Box::pin(async move {
+            if method.starts_with("eth_getBlock") && !kept.contains(&parameters[0]) {
+                return Ok(Value::Null);
+            }
+            settled().request(method, parameters).await
+        })
     }
 }
 
@@ -300,6 +319,16 @@ async fn a_replaced_contract_proves_nothing_valid_after_its_last_block() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_node_without_old_blocks_empties_no_batch_of_an_unlisted_contract() {
+    let older = NitroCertificate { anchor: [3; 32], proof: proof() };
+    let contract = Contract { ethereum: Ethereum(Arc::new(PrunedNode)), ..settled().contract() };
+    for block in [[4; 32], [9; 32]] {
+        let judged = contract.judge(&older, block).await;
+        assert!(matches!(judged, Err(Failure::NotNow(_))), "{judged:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_batch_that_is_just_too_long_lowers_the_limit() {
     let writer = Writer::new(1000, SLOT);
     for (length, limit) in [(2000, 1000), (1003, 744)] {
@@ -347,13 +376,15 @@ async fn a_batch_whose_last_read_would_be_empty_goes_to_ethereum() {
 }
 
 #[tokio::test(start_paused = true)]
-#[ignore = "known bug open-2: BROKEN: a certificate quotes a block that may be replaced"]
-async fn no_depth_gives_a_certificate_before_its_root_is_final() {
-    let model = Model { is_final: false, ..settled() };
-    let (writer, contract) =
-        (Writer::new(1000, SLOT), Contract { depth: Depth::Latest, ..model.contract() });
-    let answer = writer.answer(&model, &contract, &client(), Write::Store(BATCH), None).await;
-    assert!(answer.is_err(), "BROKEN: a certificate quotes a block that may be replaced");
+#[ignore = "known bug open-2: BROKEN: the prover's contract calls a stored batch invalid"]
+async fn nothing_is_stored_for_a_prover_with_another_contract() {
+    let stored = settled().answer(&Writer::new(1000, SLOT), Write::Store(BATCH)).await;
+    let provers = Contract { address: Hex([3; 20]), ..settled().contract() };
+    let judged = provers.judge_now(&NitroCertificate { anchor: [2; 32], proof: proof() }).await;
+    assert!(
+        stored.is_err() || judged == Ok(true),
+        "BROKEN: the prover's contract calls a stored batch invalid"
+    );
 }
 
 #[tokio::test(start_paused = true)]

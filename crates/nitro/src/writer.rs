@@ -127,7 +127,7 @@ impl Writer {
         relayed.ok_or(Failure::Fallback(
             "the batch's root has not been relayed; is a relay running?",
         ))?;
-        let receipt = poll(SETTLED_WITHIN, || receipt_at(contract.depth)).await;
+        let receipt = poll(SETTLED_WITHIN, || receipt_at(Depth::Finalized)).await;
         let receipt = receipt.ok_or(Failure::Fallback("the batch's root has not become final"))?;
 
         let certificate = NitroCertificate { anchor: receipt.anchor, proof };

@@ -1,13 +1,15 @@
 //! The sections of the configuration file, and the values that its keys can take.
 
+use std::io;
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use discv5::Enr;
-use larkspur_nitro::{Contract, Depth, Earlier};
+use larkspur_nitro::{Contract, Earlier};
 use larkspur_protocol::LinkRates;
 use larkspur_relay::{Address, Ethereum};
 use larkspur_rollup::frames::OP_NODE_FRAME_BYTES_MAX;
+use larkspur_store::{Folder, RealFolder};
 use larkspur_text::json::Hex;
 use larkspur_text::secret::SecretUrl;
 use serde::{Deserialize, Serialize};
@@ -249,17 +251,50 @@ pub struct Nitro {
     pub depth: Depth,
 }
 
+/// What a Nitro store waits for. Any lesser depth is refused, since a replaced block would lose its batch.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Depth {
+    /// The batch's root is in a final block.
+    #[default]
+    Finalized,
+}
+
 impl Nitro {
-    /// A client of its contract.
-    pub(crate) fn connect(&self) -> Result<Contract, InvalidSetting> {
+    /// A client of its contract, which is noted in `data_dir`.
+    pub(crate) fn connect(&self, data_dir: &Path) -> Result<Contract, InvalidSetting> {
         let ethereum = Ethereum::new(self.ethereum.expose())
             .map_err(|error| InvalidSetting::new("gateway.nitro.ethereum", error))?;
+        let folder = data_dir.join("nitro-contracts");
+        let has_unlisted = self.has_unlisted(&folder).unwrap_or_else(|error| {
+            tracing::error!(%error, "cannot note the Nitro contract in `data_dir`");
+            true
+        });
         Ok(Contract {
             ethereum,
             address: self.contract,
             earlier: self.earlier.clone(),
-            depth: self.depth,
+            has_unlisted,
         })
+    }
+
+    /// Adds `contract` to those that name the files of `folder`, and tells whether this table omits any.
+    fn has_unlisted(&self, folder: &Path) -> io::Result<bool> {
+        let (folder, present) = (RealFolder::open(folder)?, self.contract.to_string());
+        let mut used = folder.list()?;
+        if !used.contains(&present) {
+            folder.replace(&present, "draft", &[])?;
+        }
+        let listed = self.earlier.iter().flatten().map(|earlier| earlier.contract.to_string());
+        let listed = Vec::from_iter(listed.chain([present, "draft".into()]));
+        used.retain(|contract| !listed.contains(contract));
+        for contract in &used {
+            tracing::warn!(
+                contract,
+                "`gateway.nitro.earlier` omits a contract that this gateway has served"
+            );
+        }
+        Ok(!used.is_empty())
     }
 }
 
