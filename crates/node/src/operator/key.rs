@@ -65,7 +65,7 @@ pub fn read(path: &Path, password_file: Option<&Path>) -> Result<[u8; 32], KeyEr
     }
     let (_, document) =
         SecretDocument::from_pem(&text).map_err(|_| KeyError::Malformed(path.into()))?;
-    let credential = credentials().map(|it| it.join(PASSWORD_CREDENTIAL)).filter(|it| it.exists());
+    let credential = Some(credentials().join(PASSWORD_CREDENTIAL)).filter(|file| file.exists());
     let password_file = password_file.or(credential.as_deref());
     let password = read_password(password_file.ok_or_else(|| KeyError::Locked(path.into()))?)?;
     let key = KeypairBytes::from_pkcs8_encrypted_der(document.as_bytes(), &*password);
@@ -121,7 +121,7 @@ fn read_private(path: &Path) -> Result<Zeroizing<Vec<u8>>, KeyError> {
     let mut file = File::open(path).map_err(failed)?;
     let metadata = file.metadata().map_err(failed)?;
     let is_granted_by_root = metadata.uid() == 0 && !rustix::process::geteuid().is_root();
-    let is_credential = credentials().is_some_and(|folder| path.starts_with(folder));
+    let is_credential = path.starts_with(credentials());
     let forbidden = match (is_credential, is_granted_by_root) {
         (true, _) => 0o007,
         (_, true) => 0o037,
@@ -135,7 +135,9 @@ fn read_private(path: &Path) -> Result<Zeroizing<Vec<u8>>, KeyError> {
     Ok(bytes)
 }
 
-/// The folder of this service's credentials, if systemd has given it any.
-fn credentials() -> Option<PathBuf> {
-    std::env::var_os("CREDENTIALS_DIRECTORY").filter(|it| !it.is_empty()).map(PathBuf::from)
+/// The folder of this service's credentials. A command that an operator runs beside the service, such as
+/// `settlement register`, is not told of it, and takes that of `deploy/larkspur.service`.
+fn credentials() -> PathBuf {
+    let named = std::env::var_os("CREDENTIALS_DIRECTORY").filter(|folder| !folder.is_empty());
+    named.map_or_else(|| "/run/credentials/larkspur.service".into(), PathBuf::from)
 }
