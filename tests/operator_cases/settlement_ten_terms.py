@@ -10,6 +10,7 @@ import random
 import subprocess
 import threading
 import time
+from collections import Counter
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from typing import Any
 
@@ -25,12 +26,15 @@ net = SigningFleet()
 net.fleet.chain.quorum = 2
 # It is held while the EVM's chain changes.
 mining = threading.Lock()
-confirmed: set[int] = set()
+# The commitments of the confirmed puts, and how often each fault of Ethereum's has come.
+confirmed: list[str] = []
+faults: Counter[str] = Counter()
 has_ended = threading.Event()
 
 
 def lagging_answer(method: str, parameters: list[Any]) -> dict[str, Any]:
     """That of a node which lacks the latest block."""
+    faults["lagging answers"] += 1
     head = net.evm.rpc("eth_getBlockByNumber", "latest", False)
     if head["hash"] in str(parameters):
         return {"error": {"code": -32000, "message": "header not found"}}
@@ -44,6 +48,7 @@ class Provider(BaseHTTPRequestHandler):
         request = json.loads(self.rfile.read(int(self.headers["content-length"])))
         method, parameters, draw = request["method"], request["params"], random.random()
         if draw < 0.05:
+            faults["429s"] += 1
             self.wfile.write(b"HTTP/1.0 429 Too Many Requests\r\n\r\n")
             return
         with mining:
@@ -64,12 +69,14 @@ def make_blocks() -> None:
         with mining:
             if random.random() > 1 / 6:
                 net.evm.rpc("evm_mine")
+            else:
+                faults["missed blocks"] += 1
 
 
 def put() -> None:
     status, body = call(net.port, "/put", os.urandom(1000))
     if status == 200:
-        confirmed.add(slot_of(f"0x{body.hex()}"))
+        confirmed.append(f"0x{body.hex()}")
 
 
 def keep_putting() -> None:
@@ -133,9 +140,12 @@ for term in range(1, 11):
 has_ended.set()
 putting.join()
 
-check(len(confirmed) >= 5, f"puts were confirmed in the slots {sorted(confirmed)}")
+slots = sorted(set(map(slot_of, confirmed)))
+check(len(slots) >= 5, f"puts were confirmed in the slots {slots}, through {dict(faults)}")
 wait_for("the contract reaches the last term", lambda: net.newest_term() == 10, patience_s=300)
-wait_for("and has the root of every confirmed put", lambda: all(map(net.has_root, confirmed)))
+wait_for("and has the root of every confirmed put", lambda: all(map(net.has_root, slots)))
+proofs = [net.served(f"proofs/{commitment}") for commitment in confirmed]
+check(all(map(net.verifies, proofs)), f"and verifies the gateway's proof of each of those {len(proofs)} puts")
 check(all(relay.poll() is None for relay in relays), "both relays are still running")
 mining.acquire()
 passed()
