@@ -24,6 +24,10 @@ library Payloads {
         return uint64(bytes8(proof));
     }
 
+    function payloadBytes(bytes calldata proof) internal pure returns (uint256) {
+        return uint32(bytes4(proof[44:48]));
+    }
+
     function digest(bytes calldata proof) internal pure returns (bytes32) {
         return bytes32(proof[48:80]);
     }
@@ -38,7 +42,7 @@ library Payloads {
 
     /// Up to 32 bytes of the payload at `offset`. `opening` is the chunks that have them, and their siblings.
     function read(bytes calldata proof, uint256 offset, bytes calldata opening) internal pure returns (bytes calldata) {
-        uint256 length = uint32(bytes4(proof[44:48]));
+        uint256 length = payloadBytes(proof);
         if (offset >= length) {
             require(opening.length == 0, Malformed());
             return opening;

@@ -115,7 +115,9 @@ contract Settlement {
     function isCertified(bytes calldata certificate) private view returns (bool) {
         if (certificate.length < NITRO_HEAD_BYTES || bytes3(certificate) != NITRO_PREFIX) return false;
         bytes calldata proof = certificate[NITRO_HEAD_BYTES:];
-        return isProven(proof) && bytes32(certificate[3:]) == receipt[Payloads.slot(proof)].anchor;
+        // Nitro's replay would end such a batch with a read of no bytes, which its prover refuses.
+        if (!isProven(proof) || Payloads.payloadBytes(proof) % 32 == 0) return false;
+        return bytes32(certificate[3:]) == receipt[Payloads.slot(proof)].anchor;
     }
 
     /// Where the certificate ends in what Nitro's prover gives, which is past the end if that is too short.

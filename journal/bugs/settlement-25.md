@@ -4,11 +4,11 @@
 
 **Cause.** Those two rules of Nitro's contradict each other, for any provider.
 
-**Fix.** In part. `store` sends a Brotli batch of such a length to the next writer. **It is open for a hostile poster,** who can post the certificate of any payload. A contract that called those invalid would change what deployed ones have answered.
+**Fix.** The contract calls the certificate of such a batch invalid, so the replay never reads it, and `store` sends it to the next writer. **A contract that bb811bb2 deployed cannot change,** so its chain stays open to a hostile poster until it replaces the contract. A gateway asks the contract in use about such a length, and so agrees with either.
 
-**Test.** `a_batch_whose_last_read_would_be_empty_goes_to_ethereum`, in `crates/nitro`. The marked test is `each_read_of_nitros_replay_gives_a_byte`.
+**Test.** `tests/nitro`, a vector of `validate_certificate`, and `a_batch_whose_last_read_would_be_empty_goes_to_ethereum` and `each_deployment_decides_on_a_batch_of_whole_words` in `crates/nitro`. `tests/nitro` also passed once on bb811bb2's contract, with the opposite answers expected.
 
-**Cost.** One batch in 32 falls back.
+**Cost.** One batch in 32 falls back. A gateway of bb811bb2 must not serve a new contract, since it would call such a batch valid.
 
 **Rejected.** To pad the batch by a byte costs less, but recovery would then give other bytes than were stored.
 

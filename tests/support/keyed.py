@@ -37,6 +37,8 @@ class Ethereum(ThreadingHTTPServer):
     def result(self, method: str, parameters: list[Any]) -> object:
         if method != "eth_call":
             return {"hash": BLOCK, "number": "0x1", "timestamp": hex(int(time.time()))}
+        if parameters[0]["data"][2:10] == keccak256(b"validateCertificate(bytes)")[:4].hex():
+            return f"0x{1:064x}"
         slot = parameters[0]["data"][10:]
         return "0x" + (self.receipts.get(int(slot, 16), bytes(64)) if slot else (1 << 40).to_bytes(128)).hex()
 

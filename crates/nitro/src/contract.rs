@@ -140,11 +140,12 @@ impl Contract {
     ) -> Result<bool, Failure> {
         let (slot, is_unposted) = (certificate.proof.slot(), block == Hash::default());
         // A poster reads its batch back before it posts it, and then names no block.
-        if is_unposted && certificate.is_valid(self.receipt_at(slot, Depth::Finalized).await?) {
-            return Ok(true);
+        if is_unposted && certificate.matches(self.receipt_at(slot, Depth::Finalized).await?) {
+            return self.takes_length(self.address, certificate).await;
         }
         // A node must show that it has the block, and not merely fail to object to its hash.
         let number = self.number_in_chain(block).await?;
+        let address = number.map_or(self.address, |number| self.in_use_at(number));
         let receipt = match number {
             Some(number) => self.deciding_receipt(slot, block, number).await?,
             // A final receipt decides for any block, if it is known which contract's that must be.
@@ -157,7 +158,7 @@ impl Contract {
             true => Some(self.block(json!(Depth::Latest)).await?.number.0),
             false => number,
         };
-        self.verdict(certificate, receipt, number).await
+        self.verdict(address, certificate, receipt, number).await
     }
 
     /// What the contract would say of `certificate` in a dispute now. A dispute may call an earlier
@@ -167,13 +168,14 @@ impl Contract {
         let is_behind = unix_s().saturating_sub(head.timestamp.0) > HEAD_AGE_MAX_S;
         for earlier in self.unended_at(head.number.0) {
             if certificate
-                .is_valid(self.receipt(earlier.contract, slot, at_hash(head.hash.0)).await?)
+                .matches(self.receipt(earlier.contract, slot, at_hash(head.hash.0)).await?)
+                && self.takes_length(earlier.contract, certificate).await?
             {
                 return if is_behind { Err(BEHIND) } else { Ok(true) };
             }
         }
         let receipt = self.receipt(self.address, slot, at_hash(head.hash.0)).await?;
-        match self.verdict(certificate, receipt, Some(head.number.0)).await? {
+        match self.verdict(self.address, certificate, receipt, Some(head.number.0)).await? {
             false if is_behind => Err(BEHIND),
             is_valid => Ok(is_valid),
         }
@@ -224,11 +226,12 @@ impl Contract {
         }
     }
 
-    /// Whether `receipt` makes `certificate` valid, in the block with this `number` if that is known.
+    /// Whether the `receipt` at `address` makes `certificate` valid, in the block with this `number` if that is known.
     ///
     /// An operator may have replaced `contract` and not named the old one, whose batches must stay valid.
     async fn verdict(
         &self,
+        address: Address,
         certificate: &NitroCertificate,
         receipt: Option<Receipt>,
         number: Option<u64>,
@@ -242,7 +245,28 @@ impl Contract {
             tracing::error!(slot = certificate.proof.slot(), anchor = %Hex(certificate.anchor), "{WHY}");
             return Err(Failure::NotNow(WHY));
         }
-        Ok(certificate.is_valid(receipt))
+        Ok(certificate.matches(receipt) && self.takes_length(address, certificate).await?)
+    }
+
+    /// Whether the contract at `address`, whose receipt matches `certificate`, allows its batch's length.
+    /// It must be asked about an unprovable one, since older deployments allow those.
+    pub(crate) async fn takes_length(
+        &self,
+        address: Address,
+        certificate: &NitroCertificate,
+    ) -> Result<bool, Failure> {
+        if certificate.is_provable() {
+            return Ok(true);
+        }
+        let head = at_hash(self.block(json!(Depth::Latest)).await?.hash.0);
+        if !certificate
+            .matches(self.receipt(address, certificate.proof.slot(), head.clone()).await?)
+        {
+            return Err(BEHIND);
+        }
+        let answer =
+            self.ethereum.call(address.0, abi::validate_certificate(certificate), head).await?;
+        abi::parse_bool(&answer).map_err(|_| NO_CONTRACT)
     }
 
     /// Whether any contract may have taken the root of `certificate` in the block after its anchor.

@@ -58,7 +58,11 @@ fn settled() -> Model {
 }
 
 fn proof() -> PayloadProof {
-    let (payload, mut blob) = (Payload::new(BATCH), Vec::new());
+    proof_of(BATCH)
+}
+
+fn proof_of(batch: Bytes) -> PayloadProof {
+    let (payload, mut blob) = (Payload::new(batch), Vec::new());
     pack(std::slice::from_ref(&payload), &mut blob);
     Listings::of_blob(7, HeaderId([1; 32]), &blob).prove(payload.digest).unwrap()
 }
@@ -182,6 +186,31 @@ impl Transport for PrunedNode {
             }
             settled().request(method, parameters).await
         })
+    }
+}
+
+/// A node whose contract has the root of a batch of whole words, and either takes that length or not.
+struct WholeWords {
+    certificate: NitroCertificate,
+    is_taken: bool,
+}
+
+impl Transport for WholeWords {
+    fn request(
+        &self,
+        method: &'static str,
+        parameters: Value,
+    ) -> Pin<Box<dyn Future<Output = Result<Value, EthereumError>> + Send>> {
+        let NitroCertificate { anchor, proof } = &self.certificate;
+        let asks = |call| parameters[0]["data"] == json!(Data(call));
+        let answer = if asks(abi::receipt(proof.slot())) {
+            [proof.root(), *anchor].concat()
+        } else if asks(abi::validate_certificate(&self.certificate)) {
+            [&[0; 31][..], &[self.is_taken.into()]].concat()
+        } else {
+            return Box::pin(async move { settled().request(method, parameters).await });
+        };
+        Box::pin(async { Ok(json!(Data(answer))) })
     }
 }
 
@@ -359,6 +388,17 @@ async fn nothing_is_stored_or_judged_on_an_arbitrum_chain() {
     let early = NitroCertificate { anchor: [2; 32], proof: proof() };
     let judged = Model { is_relayed: false, ..model }.contract().judge(&early, [9; 32]).await;
     assert!(matches!((stored, judged), (Err(Failure::NotNow(_)), Err(Failure::NotNow(_)))));
+}
+
+#[tokio::test]
+async fn each_deployment_decides_on_a_batch_of_whole_words() {
+    let certificate = NitroCertificate { anchor: [2; 32], proof: proof_of(vec![1; 64].into()) };
+    for is_taken in [true, false] {
+        let node = WholeWords { certificate: certificate.clone(), is_taken };
+        let contract = Contract { ethereum: Ethereum(Arc::new(node)), ..settled().contract() };
+        assert_eq!(contract.judge(&certificate, [9; 32]).await, Ok(is_taken));
+        assert_eq!(contract.judge_now(&certificate).await, Ok(is_taken));
+    }
 }
 
 #[tokio::test]

@@ -34,6 +34,9 @@ const RELAYED_WITHIN: Duration = Duration::from_mins(5);
 const SETTLED_WITHIN: Duration = Duration::from_mins(25);
 const POLL_EVERY: Duration = Duration::from_secs(1);
 
+const UNPROVABLE: Failure =
+    Failure::Fallback("Nitro cannot prove a batch whose length is a multiple of 32");
+
 pub(crate) struct Writer {
     /// The length of the longest batch.
     pub bytes_max: usize,
@@ -131,8 +134,14 @@ impl Writer {
         let receipt = receipt.ok_or(Failure::Fallback("the batch's root has not become final"))?;
 
         let certificate = NitroCertificate { anchor: receipt.anchor, proof };
-        let forked = Failure::Fallback("the contract has another root for the batch's slot");
-        certificate.is_valid(Some(receipt)).then_some(certificate).ok_or(forked)
+        if !certificate.matches(Some(receipt)) {
+            return Err(Failure::Fallback("the contract has another root for the batch's slot"));
+        }
+        contract
+            .takes_length(contract.address, &certificate)
+            .await?
+            .then_some(certificate)
+            .ok_or(UNPROVABLE)
     }
 
     fn bytes_max_now(&self) -> usize {
@@ -172,7 +181,7 @@ impl Writer {
 /// Fails for a batch that could not be defended in a dispute. Nitro's replay reads 32 bytes at a time
 /// until it gets fewer, and its prover refuses a read that gives none.
 ///
-/// A batch is a zero byte and a Brotli stream. No poster makes other bytes, so those are only stored.
+/// A batch is a zero byte and a Brotli stream. No poster makes other bytes, so those are left to the contract.
 async fn check_provable(batch: Bytes) -> Result<(), Failure> {
     let length = batch.len();
     if batch.first() != Some(&0) || !length.is_multiple_of(32) {
@@ -183,9 +192,7 @@ async fn check_provable(batch: Bytes) -> Result<(), Failure> {
         io::copy(&mut content, &mut io::sink()).is_ok_and(|bytes| bytes > 0)
     });
     match is_batch.await {
-        true => {
-            Err(Failure::Fallback("Nitro cannot prove a batch whose length is a multiple of 32"))
-        }
+        true => Err(UNPROVABLE),
         false => Ok(()),
     }
 }

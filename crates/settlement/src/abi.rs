@@ -8,7 +8,7 @@ use strum::IntoEnumIterator;
 use self::Argument::{Bytes, Word};
 use crate::certificate::Certificate;
 use crate::listings::PayloadProof;
-use crate::nitro::Receipt;
+use crate::nitro::{NitroCertificate, Receipt};
 use crate::refusal::Refusal;
 use crate::term::{Term, TermId};
 use crate::tree::{Hash, keccak};
@@ -53,6 +53,13 @@ pub fn receipt(slot: u64) -> Vec<u8> {
 /// Asks whether `proof` holds. [`parse_bool`] reads the answer.
 pub fn verify_payload(proof: &PayloadProof) -> Vec<u8> {
     call("verifyPayload(bytes32,bytes)", &[Word(proof.digest().0), Bytes(&proof.to_bytes())])
+}
+
+/// Asks whether a Nitro `certificate` is valid. [`parse_bool`] reads the answer.
+pub fn validate_certificate(certificate: &NitroCertificate) -> Vec<u8> {
+    let bytes = certificate.to_bytes();
+    let framed = [&(bytes.len() as u64).to_be_bytes()[..], &bytes].concat();
+    call("validateCertificate(bytes)", &[Bytes(&framed)])
 }
 
 /// Asks for 32 bytes of a payload, given their [opening](crate::open_payload). [`parse_bytes`] reads the answer.

@@ -105,6 +105,7 @@ impl Checker {
 
     fn certified(&self, certificate: &[u8]) -> Option<PayloadProof> {
         let certificate = NitroCertificate::from_bytes(certificate).ok()?;
-        certificate.is_valid(self.receipt(certificate.proof.slot())).then_some(certificate.proof)
+        let receipt = self.receipt(certificate.proof.slot());
+        (certificate.is_provable() && certificate.matches(receipt)).then_some(certificate.proof)
     }
 }

@@ -135,6 +135,11 @@ impl PayloadProof {
         self.listing.digest
     }
 
+    /// The payload's length.
+    pub(crate) fn length(&self) -> u32 {
+        self.listing.length
+    }
+
     /// The payload's generic commitment.
     pub fn commitment(&self) -> Commitment {
         let (Origin { slot, header }, start) = (self.origin, u64::from(self.listing.offset));

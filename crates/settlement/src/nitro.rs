@@ -30,8 +30,14 @@ impl NitroCertificate {
     /// Nitro's byte for an external provider, Larkspur's L, and a version that no commitment has.
     pub const PREFIX: [u8; 3] = [1, b'L', 1];
 
-    /// Whether it is valid, given the contract's `receipt` for its proof's slot.
-    pub fn is_valid(&self, receipt: Option<Receipt>) -> bool {
+    /// Whether Nitro's prover can prove each read of its batch. The replay reads 32 bytes at a time until
+    /// it gets fewer, and the prover refuses a read that gives none.
+    pub fn is_provable(&self) -> bool {
+        !self.proof.length().is_multiple_of(32)
+    }
+
+    /// Whether `receipt`, which the contract has for its proof's slot, bears it out.
+    pub fn matches(&self, receipt: Option<Receipt>) -> bool {
         receipt == Some(Receipt { root: self.proof.root(), anchor: self.anchor })
     }
 

@@ -160,6 +160,11 @@ pub fn validate_certificate() -> Plan {
     let mut invalid = |name, set| plan.invalid("false", name, set);
     invalid("a root that has not been taken", json!({"/earlier": []}));
     invalid("one that was written before the relay", json!({"/anchor": hex([1; 32])}));
+    let words = Published::new(608, 3);
+    invalid(
+        "a batch whose length is a multiple of 32",
+        json!({"/earlier": [words.certificate], "/proof": framed(&words.for_nitro(), &[1])}),
+    );
     invalid("no size", json!({"/proof": "0x00"}));
     invalid("the greatest size", json!({"/proof": hex([0xff; 50])}));
     for (name, bytes) in [
