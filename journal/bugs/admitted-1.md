@@ -80,3 +80,5 @@ In `crowded-liar`, scaled down to a committee of 50, every member is still on ti
 **Cost, where silence is trusted.** A count takes about 4,000 polls for 2,400 among 10,000 validators, so more nodes pass by silence instead. Among 300 validators it needs 257 in the view, for 239. With 15% denying among 625, one draw in 100 fails (a test of the rules).
 
 Against 60% who answer late, 98.9% of the honest nodes are on time, where 99.3% were (simulated, scaled down to a committee of 50). The other nodes' counts no longer end in time, and silence comes too late for a few. Every member is still on time. `colluders_who_answer_late_leave_no_trace_in_later_slots` demands 99%, so it is marked as [admitted-8](admitted-8.md), with its limit unchanged.
+
+[verdict-45](verdict-45.md) has since won back that test, and `crowded-liar`.

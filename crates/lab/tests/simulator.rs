@@ -145,9 +145,7 @@ fn a_partition_that_heals_during_the_roll_call_leaves_no_trace_in_later_slots() 
     );
 }
 
-/// The committee and every check of safety are judged first, and their failure would not match the mark.
 #[test]
-#[ignore = "known bug admitted-8: other nodes missed"]
 fn colluders_who_answer_late_leave_no_trace_in_later_slots() {
     everybody_is_on_time_afterwards(
         1,
@@ -161,7 +159,6 @@ fn everybody_is_on_time_afterwards(slot: u64, text: &str) {
     let scenario = trusting(&format!("slots = {slots}\nexpect.available = '{slot}'\n{text}"));
     let overrides = Overrides { grid: Some(64), ..Overrides::default() };
     let summary = simulate(scenario.with(overrides).unwrap()).passed().judgement.summary;
-    assert!(summary.honest_on_time >= Some(0.98), "far too many were late: {summary:?}");
     assert!(summary.honest_on_time >= Some(0.99), "other nodes missed: {summary:?}");
 }
 

@@ -26,22 +26,29 @@ pub struct Ring {
 
 /// How many of each group vouch to a listener of this `class`.
 ///
-/// None do where silence is trusted, because that count needs a secret order, nor in a set with stakes, whose
-/// count goes by stake. Nor do custodians vouch to the many nodes outside the committee.
+/// None do in a set with stakes, whose count goes by stake. Custodians vouch to the many nodes outside a small
+/// committee only where those may need silence, since polls and subscriptions together overfill a crowded host.
+/// Nobody else has vouchers where silence is trusted.
 pub fn arc(network: &Network, info: &SlotInfo, class: Class) -> usize {
-    if network.trusts_silence() || info.validators.is_staked() {
+    let question = info.question_of(class);
+    let colluders = usize::from(network.colluders_max.thousandths());
+    let has_vouchers = match (class, question) {
+        (Class::Other, Question::Custodian) => {
+            network.trusts_silence() && colluders > ALL_VOUCH_THOUSANDTHS
+        }
+        _ => !network.trusts_silence(),
+    };
+    if !has_vouchers || info.validators.is_staked() {
         return 0;
     }
-    let colluders = usize::from(network.colluders_max.thousandths());
     let bands = usize::from(network.bands(&info.validators));
-    match (class, info.question_of(class)) {
+    match (class, question) {
         (Class::Member, _) if colluders <= ALL_VOUCH_THOUSANDTHS => usize::MAX,
         // The lead that the count needs over all bands: for crashes, for the builder's choice of bands, and for luck.
         // One in ten may be down or slow.
-        (Class::Member, _) => (100 * info.validators.len() + 5000 * bands + 40_000)
+        (_, Question::Custodian) => (100 * info.validators.len() + 5000 * bands + 40_000)
             .div_ceil(bands * 900_usize.saturating_sub(colluders).max(1)),
-        (Class::Other, Question::Member) => 40_000_usize.div_ceil((1000 - colluders).max(1)),
-        (Class::Other, Question::Custodian) => 0,
+        (_, Question::Member) => 40_000_usize.div_ceil((1000 - colluders).max(1)),
     }
 }
 
@@ -64,11 +71,19 @@ impl Ring {
         voucher: Validator,
         listeners: impl Iterator<Item = Validator>,
     ) -> Vec<Validator> {
-        let Some(place) = self.order.iter().position(|&peer| peer == voucher) else {
-            return Vec::new();
-        };
-        let size = self.order.len();
-        let step = |listener: Validator| (place + size - listener.0 as usize % size) % size;
-        listeners.filter(|&listener| listener != voucher && step(listener) < self.arc).collect()
+        self.steps(voucher, listeners).map(|(_, listener)| listener).collect()
+    }
+
+    /// The same listeners, each after the place that `voucher` has among its [vouchers](Self::vouchers).
+    pub fn steps(
+        &self,
+        voucher: Validator,
+        listeners: impl Iterator<Item = Validator>,
+    ) -> impl Iterator<Item = (usize, Validator)> {
+        let (place, size) = (self.order.iter().position(|&peer| peer == voucher), self.order.len());
+        listeners.filter_map(move |listener| {
+            let step = (place? + size - listener.0 as usize % size) % size;
+            (listener != voucher && step < self.arc).then_some((step, listener))
+        })
     }
 }

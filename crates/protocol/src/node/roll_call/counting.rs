@@ -22,6 +22,7 @@ use super::ahead::Ahead;
 use super::class_of;
 use super::pace::Pace;
 use super::reminders::Reminders;
+use super::vouching::vouching_gap;
 use crate::endpoint::Env;
 use crate::node::context::{Addressed, Estimate, SlotContext};
 use crate::node::timers::{Timer, Timers};
@@ -44,8 +45,14 @@ pub(super) struct Counting {
     hasty_gap: Duration,
     ahead: Option<Ahead>,
     reminders: Reminders,
-    /// The share of yeses below which a member that has vouchers sends no more batches.
+    /// The share of yeses below which a count of custodians that has vouchers sends no more batches.
     least_share: f64,
+    /// Each band's vouchers in the order in which they speak, if they do so in turn.
+    arcs: Vec<Vec<Validator>>,
+    /// How long each of them takes to speak to all its listeners.
+    vouching_takes: Duration,
+    /// Whether enough of those whose turn is surely past have said "yes" for the count to pass.
+    are_vouchers_enough: bool,
     /// See [`Schedule::samples_first`], and whether its polls are waiting for that now.
     samples_first: bool,
     awaits_samples: bool,
@@ -78,7 +85,8 @@ impl Counting {
                 .map(|band| numbers(slot.custodians.all(band)))
                 .collect()
         };
-        let vouchers = vouchers(env, slot, class);
+        let arcs = arcs(env, slot, class);
+        let vouchers = FxHashSet::from_iter(arcs.iter().flatten().copied());
         let is_voucher = |peer| vouchers.contains(&Validator(peer));
         let mut count: AnyCount = match (question, slot.info.validators.count_limits(&slot.network))
         {
@@ -101,9 +109,13 @@ impl Counting {
         let turns = std::iter::from_fn(|| count.next_to_poll()).take(vouchers.len());
         let polled: Vec<_> =
             turns.filter(|&peer| env.view().is_validated(Validator(peer))).collect();
-        let is_vouched = class == Class::Member && !vouchers.is_empty();
+        let is_vouched = question == Question::Custodian && !vouchers.is_empty();
+        let vouching_gap = vouching_gap(&slot.info, class);
         let counting = Self {
+            vouching_takes: vouching_gap.unwrap_or_default() * vouchers.len() as u32,
             least_share: if is_vouched { least_share(&count) } else { 0.0 },
+            arcs: if vouching_gap.is_some() { arcs } else { Vec::new() },
+            are_vouchers_enough: false,
             reminders: Reminders::new(polled.clone(), count.polls_needed(ANSWERED_SHARE)),
             poll: Poll { slot: slot.info.slot, question, header, nonce: env.rng.random() },
             premises,
@@ -128,7 +140,7 @@ impl Counting {
     pub fn expect(&mut self, now: Time, estimate: &Estimate, count: &AnyCount) {
         self.awaits_samples =
             self.samples_first && estimate.lacks_samples && now >= estimate.out_at;
-        self.reminders.out_at = Some(estimate.out_at);
+        self.reminders.out_at = Some(estimate.out_at + self.vouching_takes);
         self.ahead.iter_mut().for_each(|ahead| ahead.revise(now, estimate, count));
     }
 
@@ -228,6 +240,24 @@ impl Counting {
         self.reminders.answered(peer);
     }
 
+    /// Judges the vouchers whose turn is surely past: in each band, the first half as many as have been heard.
+    /// That goes by no clock, so neither a queue nor a late band passes for silence.
+    pub fn review_vouchers(&mut self) {
+        let heard = |arc: &[Validator]| arc.iter().filter(|peer| self.has_heard(peer.0)).count();
+        let (mut turns, mut yeses) = (0, 0);
+        for arc in &self.arcs {
+            let past = &arc[..heard(arc).div_ceil(2)];
+            turns += past.len();
+            yeses += heard(past);
+        }
+        self.are_vouchers_enough = yeses as f64 > self.least_share * turns as f64;
+    }
+
+    /// Whether its vouchers show that the count is going to pass.
+    pub fn is_on_course(&self) -> bool {
+        self.are_vouchers_enough && !self.is_through
+    }
+
     /// Whether `peer` has said "yes".
     pub fn has_heard(&self, peer: Peer) -> bool {
         self.answered.contains(&peer)
@@ -264,17 +294,14 @@ fn least_share(count: &AnyCount) -> f64 {
     Vec::from_iter(0..100).partition_point(is_too_few) as f64 / 100.0 - LUCKY_SHARE
 }
 
-/// Those who vouch to this node, which is of this `class`.
-fn vouchers(env: &Env, slot: &SlotContext, class: Class) -> FxHashSet<Validator> {
+/// Those who vouch to this node, which is of this `class`, in each group that it counts.
+fn arcs(env: &Env, slot: &SlotContext, class: Class) -> Vec<Vec<Validator>> {
     let groups = match slot.info.question_of(class) {
         Question::Member => vec![&slot.info.committee[..]],
         Question::Custodian => {
             Band::all(&slot.context, Axis::Column).map(|band| slot.custodians.all(band)).collect()
         }
     };
-    let (arc, mut vouchers) = (arc(&env.network(), &slot.info, class), FxHashSet::default());
-    for group in groups {
-        vouchers.extend(Ring::new(&slot.info, group, arc).vouchers(env.me().validator));
-    }
-    vouchers
+    let (arc, me) = (arc(&env.network(), &slot.info, class), env.me().validator);
+    groups.iter().map(|group| Ring::new(&slot.info, group, arc).vouchers(me).collect()).collect()
 }
