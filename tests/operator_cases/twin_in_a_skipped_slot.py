@@ -1,5 +1,4 @@
 """The chain skips one slot, and a second process on a member's key starts meanwhile. The later one must end."""
-# known bug runtime-59: FAILED: the first runs on, and the later one ends
 
 import shutil
 import threading

@@ -51,7 +51,10 @@ pub(crate) struct Claimant {
     is_holder: bool,
     /// When it last heard of a slot.
     heard_at: Time,
-    /// The first slot that was announced after it began to follow the chain.
+    /// Whether it has held no slot since a gap between announcements. The chain may have skipped a slot, or
+    /// its client may have left it for a standby.
+    may_be_replaced: bool,
+    /// The first slot that was announced after it began to follow the chain, or after the last such gap.
     first_slot: u64,
     /// The slot and the `since` of the junior's claim that its own names.
     junior_rank: (u64, Time),
@@ -114,6 +117,7 @@ impl Claimant {
             own: Claim { run, since: env.wall_time(), ..Claim::default() },
             is_holder: is_resumed,
             heard_at: env.now(),
+            may_be_replaced: false,
             first_slot,
             junior_rank: Default::default(),
             must_give_way: false,
@@ -124,10 +128,11 @@ impl Claimant {
     /// Begins to ask about a slot, and to claim it if it `is_wanted`. Slots must come in ascending order.
     pub fn begin(&mut self, env: &mut Env, info: Arc<SlotInfo>, is_wanted: bool) {
         let (now, timing) = (env.now(), env.timing());
-        // A node that its client had left is junior to the standby that has taken over meanwhile.
         let gap = now.since(std::mem::replace(&mut self.heard_at, now));
         if !self.own.is_builder && gap > timing.slot() * 7 / 4 {
-            (self.own.since, self.first_slot, self.is_holder) = (env.wall_time(), info.slot, false);
+            (self.may_be_replaced, self.first_slot, self.is_holder) = (true, info.slot, false);
+            // The junior that it had named may be that standby, and must not end for it.
+            (self.own.junior, self.junior_rank) = Default::default();
         }
         let head_start = (now + timing.notice() / HEAD_START_IN).min(env.steady_at(info.start));
         self.is_holder &= is_wanted;
@@ -203,7 +208,13 @@ impl Claimant {
         if own.is_builder || Some(rival.slot) < recent || !is_authentic(latest) {
             return;
         }
-        if rival.is_senior_to(&own) {
+        // A node that its client had left is junior to the standby that has claimed a slot meanwhile.
+        if rival.until > own.until && std::mem::take(&mut self.may_be_replaced) {
+            cov_mark::hit!(standby_has_taken_over);
+            (self.own.since, self.own.junior) = (env.wall_time(), 0);
+            latest.asking.unsent = latest.asking.asked.keys().copied().collect();
+        }
+        if rival.is_senior_to(&self.own) {
             // A senior that knows no slot from after this run's join may have been left by its client.
             self.must_give_way |= rival.junior == own.run && rival.slot >= self.first_slot;
         } else if (rival.slot, rival.since) > self.junior_rank {
@@ -226,6 +237,7 @@ impl Claimant {
                 round.asking = Asking::new(env, at);
             } else if is_open && round.is_claiming {
                 (round.right, self.is_holder) = (Right::Granted, true);
+                self.may_be_replaced = false;
             } else if is_open {
                 self.own.until = self.own.until.max(round.info.end());
                 (round.is_claiming, round.right) = (true, Right::Pending);

@@ -77,6 +77,30 @@ fn a_second_process_gives_way_before_its_first_slot_and_the_first_keeps_its_verd
 }
 
 #[test]
+fn a_second_process_that_joins_while_the_chain_skips_a_slot_gives_way() {
+    let (mut net, first) = running();
+    let twin = add_host(&mut net);
+    let second = start(&mut net, twin, 0..1);
+    (2..4).for_each(|slot| play(&mut net, slot));
+    assert_eq!([first, second].map(|run| run.lock().role().must_give_way()), [false, true]);
+    assert_eq!(net.hosts[ME].disk.decided, [0, 2, 3].into());
+}
+
+#[test]
+fn a_process_whose_client_comes_back_gives_way_to_the_standby_that_has_taken_over() {
+    cov_mark::check!(standby_has_taken_over);
+    let (mut net, first) = running();
+    let (standby, info) = (add_host(&mut net), net.population.chain.slot(1));
+    let second = start(&mut net, standby, 0..1);
+    net.run_until(info.start - NOTICE);
+    (1..=standby).for_each(|who| net.give(who, Input::Slot(info.clone())));
+    (2..4).for_each(|slot| play(&mut net, slot));
+    assert_eq!([first, second].map(|run| run.lock().role().must_give_way()), [true, false]);
+    assert_eq!(net.hosts[standby].disk.decided, [1, 2, 3].into());
+    assert_eq!(net.hosts[ME].disk.decided, [0].into());
+}
+
+#[test]
 fn two_processes_never_both_decide_whenever_their_clients_announce_and_whatever_is_lost() {
     for (lag_ms, lost_in) in (0..1600).step_by(130).flat_map(|lag| [(lag, 3), (lag, usize::MAX)]) {
         let (mut net, _) = running();
