@@ -144,6 +144,19 @@ fn a_member_that_is_paused_has_a_verdict_unless_a_standby_could_have_had_one() {
     }
 }
 
+/// A standby whose clock is ahead may have decided a slot that starts within 6 s of the waking, but no later one.
+#[test]
+fn a_slot_that_is_announced_during_a_pause_is_decided_if_it_starts_late_enough() {
+    let next = Population::new(40).chain.slot(3);
+    for (before, expected) in [(7000, DECIDES), (5900, SITS_OUT)] {
+        let (mut node, now) = joined(original(1), ms(0));
+        while node.poll(now).is_some() {}
+        let woken_at = next.start - ms(before);
+        node.handle(woken_at, Input::Slot(next.clone()));
+        assert_eq!(outcome(node, woken_at), expected, "{before}");
+    }
+}
+
 /// The clock is put forward afterwards, which is the only sign of it.
 #[test]
 fn a_paused_member_whose_clocks_all_stood_still_has_a_verdict() {
