@@ -21,40 +21,29 @@
 
 #![allow(clippy::disallowed_methods, reason = "this is the log that makes synced verdicts")]
 
-use std::io::ErrorKind;
+mod record;
+
 use std::sync::Arc;
 use std::time::Duration;
 
-use larkspur_grid::Hash;
 use larkspur_protocol::{DiskError, DiskReply, DiskRequest, DueVerdict, LogEnd, Tenure};
 use larkspur_wire::{Evidence, Reason, SyncedVerdict, Time, Timing, Verdict};
 
+pub use self::record::RandomnessMark;
+use self::record::{FILE_BYTES_MAX, NAME, Record, apply_overdue_mark, read};
 use crate::health::Part;
 use crate::probe::Probe;
 use crate::seal::{Renewal, Sealed, Sealer};
 use crate::{File, Folder, Health, Lock, evidence};
 
-const NAME: &str = "verdicts";
 const DRAFT: &str = "verdicts.draft";
-/// Earlier versions named an empty file so, followed by a record's hash, to turn that record into `late`.
-const OVERDUE: &str = "verdicts.overdue-";
-/// The bytes that start every record. The last byte is the format's version.
-const MAGIC: [u8; 4] = *b"LkV2";
-/// The same for a record that does not name its slot's randomness, as none did at first.
-const MAGIC_V1: [u8; 4] = *b"LkV1";
-/// The same for a provisional record.
-const MAGIC_PROVISIONAL: [u8; 4] = *b"LkP2";
 /// The time that must be left until the deadline, besides four syncs, for a vote to wait for the sync of
 /// its final record. With less, that follows the vote, and a power cut in between leaves the provisional one.
 const SECOND_SYNC_MARGIN: Duration = Duration::from_millis(500);
-const CHECKSUM_BYTES: usize = 16;
 /// How many verdicts outlive a trim, besides those of an hour.
 const SPARE: usize = 20;
 /// How many verdicts are added between two trims.
 const TRIMMED_EVERY: usize = 32;
-/// The most that is read of the file: several times the longest log. A damaged length then cannot
-/// exhaust memory.
-const FILE_BYTES_MAX: usize = 1 << 23;
 
 /// A node's verdicts on the last hour's slots.
 pub struct VerdictLog {
@@ -75,27 +64,6 @@ pub struct VerdictLog {
     /// How many verdicts outlive a trim.
     kept: usize,
     _lock: Arc<Lock>,
-}
-
-/// A verdict, and the randomness of its slot.
-struct Record {
-    verdict: Verdict,
-    randomness: Option<RandomnessMark>,
-    /// Whether it is an "available" that is not known to have been durable in time.
-    is_provisional: bool,
-    /// The bytes of its provisional form, if the file has that before it.
-    earlier: Vec<u8>,
-}
-
-/// As much of a slot's randomness as tells it from another chain's slot of that number.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct RandomnessMark([u8; 8]);
-
-impl RandomnessMark {
-    /// The mark of `randomness`.
-    pub fn of(randomness: &Hash) -> Self {
-        Self(*blake3::hash(randomness).as_bytes().first_chunk().expect("a hash is longer"))
-    }
 }
 
 impl VerdictLog {
@@ -417,96 +385,7 @@ impl VerdictLog {
     }
 }
 
-impl Record {
-    fn new(verdict: Verdict, randomness: Option<RandomnessMark>, is_provisional: bool) -> Self {
-        Self { verdict, randomness, is_provisional, earlier: Vec::new() }
-    }
-
-    /// Its verdict, if that is final.
-    fn synced(&self) -> Option<SyncedVerdict> {
-        (!self.is_provisional).then(|| SyncedVerdict::after_sync(self.verdict.clone()))
-    }
-
-    /// Whether it is of a later slot than all `records`, or is the final form of their last.
-    fn may_follow(&self, records: &[Self]) -> bool {
-        let place = |record: &Self| (record.verdict.slot, !record.is_provisional);
-        records.last().is_none_or(|last| place(last) < place(self))
-    }
-
-    fn add_to(mut self, records: &mut Vec<Self>) {
-        assert!(self.may_follow(records), "the log only moves forwards");
-        if let Some(provisional) = records.pop_if(|last| last.verdict.slot == self.verdict.slot) {
-            self.earlier = provisional.encode();
-        }
-        records.push(self);
-    }
-
-    /// The magic, any randomness, the verdict's length, the verdict, and a checksum of all that.
-    fn encode(&self) -> Vec<u8> {
-        let magic = if self.is_provisional { MAGIC_PROVISIONAL } else { MAGIC };
-        let head = self.randomness.map_or(MAGIC_V1.to_vec(), |it| [&magic[..], &it.0].concat());
-        let body = self.verdict.to_bytes();
-        let mut record = [&head[..], &(body.len() as u16).to_le_bytes(), &body].concat();
-        record.extend_from_slice(&blake3::hash(&record).as_bytes()[..CHECKSUM_BYTES]);
-        record
-    }
-
-    /// The record that `bytes` start with, and what follows it.
-    fn decode(bytes: &[u8]) -> Option<(Self, &[u8])> {
-        let (randomness, rest) = match bytes.split_first_chunk()? {
-            (&(MAGIC | MAGIC_PROVISIONAL), rest) => {
-                rest.split_first_chunk().map(|(it, rest)| (Some(RandomnessMark(*it)), rest))?
-            }
-            (&MAGIC_V1, rest) => (None, rest),
-            _ => return None,
-        };
-        let (length, rest) = rest.split_first_chunk()?;
-        let (body, _) = rest.split_at_checked(u16::from_le_bytes(*length).into())?;
-        let is_provisional = bytes.starts_with(&MAGIC_PROVISIONAL);
-        let record = Self::new(Verdict::from_bytes(body).ok()?, randomness, is_provisional);
-        let rest = bytes.strip_prefix(record.encode().as_slice())?;
-        Some((record, rest))
-    }
-}
-
 /// A folder's log, which ends at `newest`, if its file can be told from a copy.
 fn sealed(folder: &dyn Folder, newest: Option<u64>) -> Option<Sealed> {
     Some(Sealed { fingerprint: folder.fingerprint(NAME)?, newest })
-}
-
-/// Makes the newest of `records` `late` if an earlier version has marked it so, and gives the mark's name.
-fn apply_overdue_mark(
-    folder: &dyn Folder,
-    records: &mut [Record],
-) -> Result<Option<String>, DiskError> {
-    let Some(newest) = records.last_mut() else { return Ok(None) };
-    let name = format!("{OVERDUE}{}", &blake3::hash(&newest.encode()).to_hex()[..32]);
-    let is_marked = folder.list()?.contains(&name);
-    if is_marked {
-        newest.verdict.reason = Reason::Late;
-    }
-    Ok(is_marked.then_some(name))
-}
-
-/// The sound records of a folder's log.
-fn read(folder: &dyn Folder) -> Result<Vec<Record>, DiskError> {
-    let bytes = match folder.read(NAME, FILE_BYTES_MAX) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
-        outcome => outcome?,
-    };
-    let (mut records, mut damaged_bytes, mut bytes) = (Vec::<Record>::new(), 0, &bytes[..]);
-    while !bytes.is_empty() {
-        match Record::decode(bytes) {
-            Some((record, rest)) if record.may_follow(&records) => {
-                record.add_to(&mut records);
-                bytes = rest;
-            }
-            _ => (damaged_bytes, bytes) = (damaged_bytes + 1, &bytes[1..]),
-        }
-    }
-    if damaged_bytes > 0 {
-        cov_mark::hit!(verdict_log_has_a_torn_record);
-        tracing::warn!("dropped {damaged_bytes} torn or damaged bytes from the verdict log");
-    }
-    Ok(records)
 }
