@@ -237,9 +237,13 @@ pub(crate) fn honest_share(network: &Network) -> f64 {
 
 /// A blob is kept only if somebody is honest and stays up.
 fn check_honest_share(network: &Network, validators: u32) -> Result<(), Shortfall> {
+    if validators < 2 {
+        let advice = "whatever its value, a network needs at least two validators".into();
+        return Err(Shortfall { resource: Resource::HonestShare, advice });
+    }
     let lost = |share: f64| (share * f64::from(validators)).floor();
     let left = f64::from(validators) - lost(network.colluders_max.get()) - lost(DOWN_MAX);
-    if validators >= 2 && left >= 1.0 && honest_share(network) > 0.0 {
+    if left >= 1.0 && honest_share(network) > 0.0 {
         return Ok(());
     }
     let advice = format!(
@@ -341,6 +345,12 @@ mod tests {
             [least.up_bits_per_s, least.down_bits_per_s].map(|rate| rate / 1_000_000),
             [50, 51]
         );
+    }
+
+    #[test]
+    fn a_single_validator_is_told_that_it_takes_two() {
+        let shortfall = check_custodian(&NETWORK, 1, DATA_CENTRE).unwrap_err();
+        assert!(shortfall.advice.contains("at least two validators"), "{shortfall}");
     }
 
     #[test]
