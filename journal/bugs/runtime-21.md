@@ -46,3 +46,26 @@ That closes the pause beside a standby, the twin that reaches nobody, and the lo
 
 **Still open** if two processes follow the chain on the two sides of a partition, each with validators on its side, or if no registrar of theirs is honest. Promise 4 has a member vote when 65% of its peers are silent, and promise 2 has it
 record "unavailable" then. Each side of a partition looks just like that. Only the chain could name one run there. `two_processes_on_the_two_sides_of_a_partition_do_not_both_decide` is marked.
+
+## Why no rule among peers closes a partition
+
+This is an argument, and nothing was built for it. It holds for any rule by which a run decides from its disk, its clock, its client's announcements and what peers say. Split the other validators into `S`, with 35%, and `L`, with 65%.
+Runs `a` and `b` have the same key and hear the same announcements.
+
+1. **Only `a` exists.** The builder is honest, and `L` is silent or down. Promise 4 has `a` say "available".
+2. **Only `b` exists.** The builder is absent, and `S` is silent, which is well within 60%. Promise 2 has `b` record "unavailable".
+3. **Both exist, and everybody is honest.** A partition has `a`, `S` and the builder on one side, and `b` and `L` on the other.
+
+In 3, `a` gets exactly the inputs of 1, and `b` those of 2. So the key gives both verdicts. Earlier slots do not help: let the other run have died in 1 or 2 when the partition begins in 3, and let that last as long as any rule waits.
+
+So one of them must say nothing. If that is `a`, 60% stop the chain by keeping silent. If it is `b`, 35% leave every node without a verdict on any bad slot. And that would not be enough. Let `S` collude, and answer both runs without showing either
+the other. Then `a` still has the inputs of 1, and `b` hears *every* validator, as in a peaceful slot with no builder. A run can thus never rule out another, and a rule that demanded it could never say "unavailable".
+
+| Narrower rule | What it leaves, and costs |
+|---|---|
+| "Unavailable" takes a majority of the registrars | `b` has one in 3. Under the brief's own adversary no member would record a verdict on a withheld blob. |
+| A new run takes a majority, and the holder needs none | The standby has one if it is in `L`. A node that reboots while 60% keep silent would never vote again. |
+| A new run must hear the registrars that the last one heard | It holds only while claims are kept. After a power cut that some validators do not come back from, the rest would not vote. |
+
+Only an input that differs between 2 and 3 can help, and the chain alone can give one, by naming a run in each announcement. [That was weighed](../claims.md): every consensus client would have to change.
+Such a client can get the same today by announcing a slot to one process only.
