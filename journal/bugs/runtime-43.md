@@ -16,4 +16,10 @@ lets them through. Three damaged ones, or having no row of a later slot, refuse 
 
 **Found by.** A tester.
 
-**Open** for those three rows. `unmarked_folder_with_three_damaged_rows` is marked.
+## Three damaged rows
+
+**Fix.** The two do not look the same after all. Another chain's row is a well-formed file whose header this chain's builder has not signed. A damaged one has lost its first bytes, or still has a signed header. Only the former now counts against a folder.
+
+**Test.** `unmarked_folder_with_three_damaged_rows`, which has lost its mark.
+
+**Cost.** One signature check for each row that fails. An owner is still refused if each of those rows is damaged within its header but not in the four bytes before it.
