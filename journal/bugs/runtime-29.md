@@ -49,3 +49,6 @@ A folder that has only the first answers 409 for that slot, and takes no other v
 
 **Cost.** One more sync before a vote that has time for it. A member that votes in the last half second or so, and loses power within the next half second, may answer 409 for that slot. Records that bb811bb2 wrote do not say
 whether they were in time, and are served as before.
+
+**Open** for that power cut. With one sync before the vote, the disk is the same whether that sync ended just before the deadline or just after it, so a later run cannot say "available". Only a second sync before every vote closes it.
+`an_available_that_is_given_out_at_the_last_moment_survives_a_power_cut` is marked.

@@ -236,6 +236,18 @@ fn an_available_with_no_time_to_spare_waits_for_one_sync_and_still_shuts_out_any
 }
 
 #[test]
+#[ignore = "known bug runtime-29: it is no longer given out"]
+fn an_available_that_is_given_out_at_the_last_moment_survives_a_power_cut() {
+    for seed in 0..16 {
+        let folder = FakeFolder::default();
+        let mut store = open(&folder);
+        assert_eq!(record_by((&mut store, &folder), yes(1), 1), Ok(yes(1)));
+        folder.lose_power(seed);
+        assert_eq!(record(&mut open(&folder), no(1)), Ok(yes(1)), "it is no longer given out");
+    }
+}
+
+#[test]
 fn an_available_whose_turn_comes_after_the_deadline_is_written_as_late() {
     let folder = FakeFolder::default();
     let due = DueVerdict { verdict: yes(1), deadline: Time(9), randomness: [3; 32] };
