@@ -4,6 +4,8 @@
 //! or panics. No address is contacted that they do not name: without credentials, the library would
 //! ask the instance metadata service.
 
+mod answers;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -64,7 +66,9 @@ impl S3 {
         }
         // Each request has its own timeout, which depends on its length.
         let options = ClientOptions::new().with_timeout_disabled();
-        let mut builder = AmazonS3Builder::new().with_client_options(options);
+        let mut builder = AmazonS3Builder::new()
+            .with_client_options(options)
+            .with_http_connector(answers::Connector);
         for (name, value) in checked(environment)? {
             if let Ok(key) = name.to_ascii_lowercase().parse::<AmazonS3ConfigKey>() {
                 builder = builder.with_config(key, value);
@@ -215,5 +219,39 @@ mod tests {
         let padded =
             [(KEYS[0].0, "id\r\n"), KEYS[1]].map(|(name, value)| (name.into(), value.into()));
         assert_eq!(checked(padded.into_iter()).unwrap()[KEYS[0].0], "id");
+    }
+
+    /// A store on loopback that gives this answer to everything, and has a page at `/page`.
+    async fn answering(status: u16, body: &'static str) -> S3 {
+        let status = reqwest::StatusCode::from_u16(status).unwrap();
+        let routes = axum::Router::new()
+            .route("/page", axum::routing::any(async || ([("etag", "1")], "Back soon.")))
+            .fallback(move || async move { (status, [("location", "/page")], body) });
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let endpoint = format!("http://{}", listener.local_addr().unwrap());
+        larkspur_runtime::tasks::errand(async move { axum::serve(listener, routes).await });
+        let variables = [KEYS[0], KEYS[1], ("AWS_ALLOW_HTTP", "true"), ("AWS_ENDPOINT", &endpoint)];
+        let environment =
+            variables.iter().map(|(name, value)| (name.to_string(), value.to_string()));
+        S3::open("bucket/prefix", environment).unwrap()
+    }
+
+    #[tokio::test]
+    async fn a_redirect_is_no_write_and_no_object() {
+        for status in [302, 303, 307] {
+            let store = answering(status, "").await;
+            let (written, read) =
+                tokio::join!(store.put("name", Bytes::new(), true), store.get("name"));
+            assert!(written.is_err() && read.is_err(), "{status}: {written:?}, {read:?}");
+        }
+    }
+
+    #[tokio::test]
+    async fn only_the_stores_own_404_means_that_an_object_is_missing() {
+        let get = async |body| answering(404, body).await.get("name").await;
+        assert_eq!(get("<Error><Code>NoSuchKey</Code></Error>").await.unwrap(), None);
+        for body in ["<html>Not Found</html>", "<Error><Code>NoSuchBucket</Code></Error>", ""] {
+            assert!(get(body).await.is_err(), "{body}");
+        }
     }
 }
