@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::Request;
-use axum::http::{StatusCode, header};
+use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json, Router};
 use futures_util::FutureExt;
@@ -150,7 +150,12 @@ async fn converse(
         let (connection, response) = (caller.connection.clone(), routes.call(request));
         async move {
             connection.begin_request().await;
-            response.await
+            response.await.map(|mut response| {
+                // A cache may otherwise repeat a 404, or the health of a node that has died.
+                let rule = response.headers_mut().entry(header::CACHE_CONTROL);
+                rule.or_insert(HeaderValue::from_static("no-store"));
+                response
+            })
         }
     });
     let mut http = http1::Builder::new();
@@ -177,4 +182,33 @@ async fn converse(
 /// Reads a request's body. An error names the field that is wrong.
 pub fn parse_json<T: serde::de::DeserializeOwned>(body: &[u8]) -> Result<T, Problem> {
     larkspur_text::json::from_json(body).map_err(Problem::bad_request)
+}
+
+#[cfg(test)]
+mod tests {
+    use axum::routing::get;
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn no_cache_may_keep_an_answer_unless_its_route_says_so() {
+        let routes = Router::new()
+            .route("/health", get(async || "ready"))
+            .route("/get", get(async || Problem::new(StatusCode::NOT_FOUND, "not yet")))
+            .route("/stream", get(async || [(header::CACHE_CONTROL, "no-cache")]));
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = listener.local_addr().unwrap();
+        listener.set_nonblocking(true).unwrap();
+        larkspur_runtime::tasks::errand(serve(listener, None, routes, std::future::pending()));
+        for (path, rule) in [("/health", "no-store"), ("/get", "no-store"), ("/stream", "no-cache")]
+        {
+            let (mut stream, mut answer) =
+                (tokio::net::TcpStream::connect(address).await.unwrap(), String::new());
+            let request = format!("GET {path} HTTP/1.1\r\nhost: x\r\nconnection: close\r\n\r\n");
+            stream.write_all(request.as_bytes()).await.unwrap();
+            stream.read_to_string(&mut answer).await.unwrap();
+            assert!(answer.contains(&format!("cache-control: {rule}\r\n")), "{answer}");
+        }
+    }
 }
