@@ -12,7 +12,8 @@ Each late name is an object that is written once, so two gateways lose none. The
 
 The same held for a volume that was still in memory (simulated). A slot's inventory now shows that it has had another record, and the new one's digests then get pointers, which every get reads first.
 
-**Not covered.** A false record of such a volume that is replaced before any gateway has checked it, which takes seconds as a rule.
+**A third fix.** A false record that was replaced before any check had no inventory, and the 404 stayed (simulated). The inventory is now written before each record, which costs a put one more write in its slot.
+The test is `a_false_record_that_is_replaced_before_any_check_denies_nothing`. It does not help if the inventory is lost too while the misled gateway runs.
 
 **Test.** `a_true_record_in_place_of_a_lost_false_one_stays_in_the_index`, `a_running_gateway_learns_of_a_slot_that_another_has_mended` and `late_slots_that_are_named_at_once_are_all_kept`.
 

@@ -307,6 +307,7 @@ impl Ledger {
         if record.blob.is_some() {
             self.note_if_late(record).await?;
         }
+        self.note_header(record).await?;
         match self.archive.put_record(record).await {
             Ok(true) => Ok(()),
             Ok(false) => Err(Contradiction::Ledger(record.slot()).into()),

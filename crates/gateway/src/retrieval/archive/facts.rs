@@ -62,6 +62,16 @@ impl Archive {
         self.write(&format!("inventory/facts/{slot}"), &[&header.0[..], &[bits]].concat()).await
     }
 
+    /// Writes an empty inventory, unless there is a sound one. Tells whether it now has this `header`.
+    pub(in crate::retrieval) async fn begin_inventory(
+        &self,
+        slot: u64,
+        header: HeaderId,
+    ) -> Result<bool> {
+        let (name, empty) = (format!("inventory/facts/{slot}"), [&header.0[..], &[0]].concat());
+        Ok(self.write_once(&name, &empty).await? || self.inventory(slot).await?.0 == header)
+    }
+
     /// The numbers of the segments of `slot` that are there, sound or damaged.
     pub(in crate::retrieval) async fn segments(&self, slot: u64) -> Result<Vec<usize>> {
         self.list(&format!("blobs/{slot}"), |name| name.parse::<usize>().ok()).try_collect().await

@@ -32,7 +32,7 @@ impl Keeper {
     ) -> Result<(), CopyError> {
         let (archive, slot) = (&self.ledger.archive, record.slot());
         let noted = self.ledger.if_sound(true, || archive.inventory(slot)).await?;
-        // The record of the latest slot is written with no look at the inventory, since puts wait for it.
+        // The record may have been copied in, or have won a race with another.
         if noted.is_some_and(|(header, _)| header != listing.header) {
             self.ledger.point_to_if_replacing(record).await?;
         }

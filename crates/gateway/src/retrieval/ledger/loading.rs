@@ -16,6 +16,10 @@ use crate::retrieval::index::Volume;
 use crate::retrieval::record::Record;
 use larkspur_objects::lane::REQUESTS_MAX;
 
+/// What an inventory has in place of a header: for a record with no blob, and if it may be either of two.
+const NO_BLOB: HeaderId = HeaderId([0; 32]);
+const UNSURE: HeaderId = HeaderId([0xff; 32]);
+
 impl Ledger {
     /// Keeps filling the catalogue's gaps from the archive, and sealing the volumes that are whole.
     pub(in crate::retrieval) async fn load(&self) {
@@ -58,7 +62,6 @@ impl Ledger {
         if number == next && self.latest_decided() == Some(slot) {
             return Ok(());
         }
-        self.point_to_if_replacing(record).await?;
         // Each late slot costs every search a read, and as a rule a lost record comes back as it was.
         if let Ok(volume) = Volume::load(&self.archive, number, 0).await
             && volume.has_keys_of(&self.archive, record).await == Ok(true)
@@ -99,9 +102,23 @@ impl Ledger {
         stream::iter(digests).map(point).buffered(8).try_collect().await
     }
 
+    /// Notes in the inventory that `record` is about to be written, so that whoever replaces it can tell.
+    pub(super) async fn note_header(&self, record: &Record) -> Result<(), ArchiveError> {
+        let header = record.blob.as_ref().map_or(NO_BLOB, |blob| blob.header);
+        match self.archive.begin_inventory(record.slot(), header).await {
+            Ok(false) => {
+                self.point_to_if_replacing(record).await?;
+                self.archive.put_inventory(record.slot(), UNSURE, 0).await
+            }
+            Err(ArchiveError::Unreadable) => {
+                self.archive.put_inventory(record.slot(), header, 0).await
+            }
+            begun => begun.map(drop),
+        }
+    }
+
     /// Notes in the inventory that the record of `slot` has no blob, unless that is done.
     pub(in crate::retrieval) async fn note_vacant(&self, slot: u64) -> Result<(), ArchiveError> {
-        const NO_BLOB: HeaderId = HeaderId([0; 32]);
         match self.archive.inventory(slot).await {
             Ok((NO_BLOB, _)) => Ok(()),
             _ => self.archive.put_inventory(slot, NO_BLOB, 0).await,

@@ -34,6 +34,7 @@ impl Ledger {
         record: &Record,
     ) -> Result<(), ArchiveError> {
         self.note_if_late(record).await?;
+        self.note_header(record).await?;
         self.archive.replace_record(record).await
     }
 

@@ -114,20 +114,31 @@ async fn a_running_gateway_learns_of_a_slot_that_another_has_mended() {
 
 async fn get_after_anothers_repair(volume_slots: u64) -> Result<Bytes, GetRefusal> {
     let (world, shelf, setup) = (World::new().await, Shelf::new(), Setup { volume_slots, ..USUAL });
-    let slot = recorded_falsely(&world, &shelf, setup).await;
+    get_after_repair(&world, &shelf, setup).await
+}
+
+/// What a running gateway says of a batch, just after another has replaced the record that denied it.
+async fn get_after_repair(
+    world: &World,
+    shelf: &Arc<Shelf>,
+    setup: Setup,
+) -> Result<Bytes, GetRefusal> {
+    let slot = recorded_falsely(world, shelf, setup).await;
     let (truth, blob) = {
         let truth = world.chain.truth();
         (truth.decisions[slot as usize].0.clone(), truth.custody[&slot].clone())
     };
-    let recorder = world.start(&shelf, setup);
+    let recorder = world.start(shelf, setup);
     sleep(OVER_AN_HOUR).await;
     drop(recorder);
-    let (reader, name) = (world.start(&shelf, setup), Commitment::Keccak(batch().digest));
+    // The reader is another gateway, but here all have one key.
+    shelf.remove_all("disputes/");
+    let (reader, name) = (world.start(shelf, setup), Commitment::Keccak(batch().digest));
     assert_eq!(reader.insist(&name).await, Err(GetRefusal::Unknown), "set-up");
     shelf.remove(&format!("slots/{slot}"));
     world.next_decision().await;
     world.chain.truth().custody.insert(slot, blob);
-    let sound = world.start_untold(&shelf, setup);
+    let sound = world.start_untold(shelf, setup);
     assert!(tell(&sound.gateway, &truth).await);
     sleep(3 * SECOND).await;
     assert!(shelf.has(&format!("slots/{slot}")), "set-up");
@@ -155,4 +166,12 @@ async fn a_backlog_shows_while_it_grows() {
         world.list(&whole, 20).await;
         assert_eq!(running.gateway.keeper.status().is_falling_behind, is_behind);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_false_record_that_is_replaced_before_any_check_denies_nothing() {
+    let (world, shelf) = (World::new().await, Shelf::new());
+    // Every check begins with a listing, so none gets anywhere.
+    *shelf.listing_time.lock().unwrap() = 2 * OVER_AN_HOUR;
+    assert_ne!(get_after_repair(&world, &shelf, USUAL).await, Err(GetRefusal::Unknown));
 }
