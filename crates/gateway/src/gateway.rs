@@ -72,7 +72,7 @@ impl Gateway {
         wanted: impl Into<Wanted>,
         patience: Duration,
     ) -> Self {
-        let (state, ledger) = (ledger.state.clone(), Arc::new(ledger));
+        let (state, ledger) = (ledger.state.clone(), Arc::new(ledger.with_key(builders.key())));
         let keeper = Arc::new(Keeper::new(ledger.clone(), wanted.into()));
         let finder = Finder::new(ledger.clone(), keeper.clone(), clock.clone());
         let admission = Admission::new(network.side, network.timing.slot(), patience);

@@ -3,6 +3,8 @@
 //! | Object, under the chain's identity | Content | Checked and mended by |
 //! |---|---|---|
 //! | `identity` | a random number, which each gateway notes in its `data_dir` | `ledger/identity` |
+//! | `identities/N` | nothing: it has had that identity | `ledger/identity` |
+//! | `disputes/KEY` | the slots that the client of the gateway with that key disputes, each with its record | `ledger/disputes` |
 //! | `origin` | the slot at which the ledger begins, if that is not the chain's first | `keeper/watches` |
 //! | `reach` | the earlier slot back to which it has been filled since | `ledger/reach` |
 //! | `slots/SLOT` | the `Record`, which is the ledger's entry for that slot | `keeper/checks` |

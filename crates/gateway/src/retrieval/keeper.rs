@@ -219,6 +219,7 @@ impl Keeper {
                 self.ledger.note_pace().await;
             },
             self.follow(),
+            self.ledger.watch_disputes(),
             self.ledger.load(),
             self.ledger.backfill(),
             self.watch_store(),

@@ -75,6 +75,7 @@ pub struct Ledger {
     pub sources: Sources,
     copies: copies::Copies,
     identity: identity::Identity,
+    archived_disputes: disputes::Archived,
     round: watch::Sender<backfill::Round>,
     pub(super) pace: parking_lot::Mutex<Pace>,
     boot: Option<Boot>,
@@ -105,6 +106,7 @@ impl Ledger {
             sources: Sources::default(),
             copies: Default::default(),
             identity: Default::default(),
+            archived_disputes: Default::default(),
             round: watch::Sender::new(Default::default()),
             custodians,
         }

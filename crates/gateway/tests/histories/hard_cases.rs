@@ -299,6 +299,10 @@ impl Shelf {
         self.disk.lock().objects.remove(&path(name)).expect("set-up: there is such an object");
     }
 
+    fn remove_all(&self, folder: &str) {
+        self.disk.lock().objects.retain(|name, _| !name.starts_with(&path(folder)));
+    }
+
     fn spoil_sector(&self, name: &str) {
         assert!(self.has(name), "set-up: there is such an object");
         self.unreadable.lock().unwrap().insert(path(name));

@@ -69,6 +69,9 @@ pub struct History {
     /// The puts that have begun, each with its gateway. One is in progress while its `Weak` is alive.
     begun: Vec<(usize, Digest, Weak<()>)>,
     notebooks: [Arc<Memory>; 3],
+    /// Whether each archive may rightly be taken for another: it, or a gateway's notes of it, have been
+    /// replaced, or it has lost what shows which one it is.
+    may_be_foreign: [bool; 2],
     /// An earlier state of each archive.
     backups: [BTreeMap<String, Bytes>; 2],
     chain: Arc<Chain>,
@@ -97,6 +100,7 @@ impl History {
             newcomer: None,
             begun: Vec::new(),
             notebooks,
+            may_be_foreign: [false; 2],
             backups,
             chain,
             disks,
@@ -302,8 +306,12 @@ impl History {
         for (put, who) in confirmed.iter().flat_map(|put| (0..3).map(move |who| (put, who))) {
             self.get(who, put.clone(), DISK_OF[who] == DISK_OF[put.gateway] && !put.is_excused);
         }
-        for who in 0..3 {
-            self.call(who, async |gateway, log| {
+        for (who, disk) in DISK_OF.into_iter().enumerate() {
+            let may_be_foreign = self.may_be_foreign[disk];
+            self.call(who, async move |gateway, log| {
+                if gateway.ledger.archive.is_foreign() && !may_be_foreign {
+                    log.lock().unwrap().outcome.note(Broken::Disowned, format!("gateway {who}"));
+                }
                 let never_put = Commitment::Keccak(Digest([7; 32]));
                 let answer = gateway.finder.get(&never_put).await;
                 if answer == Err(GetRefusal::Unknown) {

@@ -40,6 +40,8 @@ enum Broken {
     NotDurable,
     FalseRecord,
     PublishedTwice,
+    /// A gateway takes its own archive for another.
+    Disowned,
 }
 
 /// A fault that no gateway could make up for. Each stands for a bug, and shows that it would be found.

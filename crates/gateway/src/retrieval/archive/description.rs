@@ -1,10 +1,12 @@
 //! What an archive says of itself: which one it is, and for which slots its ledger answers.
 
+use std::collections::BTreeMap;
 use std::future::ready;
 use std::sync::atomic::Ordering;
 
 use futures_util::{StreamExt, TryStreamExt};
 use larkspur_objects::store::Failure;
+use larkspur_wire::{Cursor, PublicKey};
 
 use super::{Archive, ArchiveError, Receipt, Result};
 
@@ -16,10 +18,22 @@ impl Archive {
 
     /// Gives the archive this `identity`, unless it has a sound one. Returns the one that it now has.
     pub(in crate::retrieval) async fn name(&self, identity: u64) -> Result<u64> {
+        self.put_mark(identity).await?;
         match self.keep("identity", &identity.to_le_bytes()).await {
             Err(ArchiveError::Damaged) => self.identity().await,
             kept => kept.map(|()| identity),
         }
+    }
+
+    /// Reads the *mark* which shows that this archive has had `identity`. The mark is its name, so
+    /// one that is damaged or unreadable shows that too.
+    pub(in crate::retrieval) async fn mark(&self, identity: u64) -> Result<()> {
+        let name = format!("identities/{identity}");
+        self.insist(|| self.read(&name)).await.map(drop)
+    }
+
+    pub(in crate::retrieval) async fn put_mark(&self, identity: u64) -> Result<()> {
+        self.write(&format!("identities/{identity}"), &[]).await
     }
 
     /// A number that no gateway has drawn before.
@@ -86,5 +100,27 @@ impl Archive {
 
     pub(in crate::retrieval) async fn put_reach(&self, slot: u64) -> Result<()> {
         self.write("reach", &slot.to_le_bytes()).await
+    }
+
+    /// The slots that the client of the gateway with `key` disputes, each with the record that it contradicts.
+    pub(in crate::retrieval) async fn disputes(
+        &self,
+        key: PublicKey,
+    ) -> Result<BTreeMap<u64, u64>> {
+        let name = format!("disputes/{}", hex::encode(key.0));
+        let decode = |input: &mut Cursor| {
+            Ok(std::iter::from_fn(|| input.u64().ok().zip(input.u64().ok())).collect())
+        };
+        Ok(self.if_there(|| self.decode(&name, decode)).await?.unwrap_or_default())
+    }
+
+    pub(in crate::retrieval) async fn put_disputes(
+        &self,
+        key: PublicKey,
+        disputes: &BTreeMap<u64, u64>,
+    ) -> Result<()> {
+        let words = disputes.iter().flat_map(|(slot, record)| [*slot, *record]);
+        let bytes = Vec::from_iter(words.flat_map(u64::to_le_bytes));
+        self.write(&format!("disputes/{}", hex::encode(key.0)), &bytes).await
     }
 }

@@ -45,7 +45,11 @@ impl Finder {
         if !self.ledger.catalogue.borrow().has_earlier_disputes {
             return Err(GetRefusal::Unrecalled);
         }
-        self.ledger.recall_identity().await.map_err(|error| match error {
+        let recall = async {
+            self.ledger.recall_identity().await?;
+            self.ledger.recall_archived_disputes().await
+        };
+        recall.await.map_err(|error| match error {
             IdentityError::Foreign => GetRefusal::ForeignArchive,
             IdentityError::NoteUnread => GetRefusal::Unrecalled,
             IdentityError::Archive(error) => error.into(),

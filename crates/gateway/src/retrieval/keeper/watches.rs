@@ -11,7 +11,8 @@ impl Keeper {
     /// Finds out in each slot whether the archive is still the same one.
     pub(super) async fn watch_identity(&self) {
         loop {
-            let is_own = self.ledger.check_identity().await.is_ok();
+            let is_own =
+                self.ledger.check_identity().await.is_ok() && self.ledger.keep_mark().await.is_ok();
             sleep(if is_own { self.ledger.timing().slot() } else { PAUSE }).await;
         }
     }

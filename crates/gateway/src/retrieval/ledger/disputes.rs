@@ -1,30 +1,53 @@
 //! The slots on which the consensus client contradicts the ledger. Nothing is denied while there is one.
+//!
+//! A dispute is written to `data_dir` and to the archive, so that either may fail or be lost.
 
 use std::sync::Arc;
 
 use larkspur_chain_view::decisions::Contradiction;
-use larkspur_wire::{Decision, Time};
+use larkspur_wire::{Decision, PublicKey, Time};
+use tokio::sync::{Mutex, OnceCell};
+use tokio::time::{sleep, timeout};
 
-use super::Ledger;
+use super::{ARCHIVE_PATIENCE, IdentityError, Ledger};
 use crate::retrieval::catalogue::Catalogue;
 
+/// One gateway's access to the archive's copy of its disputes.
+#[derive(Default)]
+pub(super) struct Archived {
+    key: Option<PublicKey>,
+    recalled: OnceCell<()>,
+    /// Whether that copy may have a dispute. The lock keeps the writes in order.
+    may_have_some: Mutex<bool>,
+}
+
 impl Ledger {
+    /// Has the gateway keep its disputes in the archive too, under its `key`.
+    pub(crate) fn with_key(mut self, key: PublicKey) -> Self {
+        self.archived_disputes.key = Some(key);
+        self
+    }
+
     /// Notes that the client contradicts the ledger on `slot`, unless it has also agreed with it.
     pub(super) async fn dispute(&self, slot: u64, contradiction: &Contradiction) {
         let (Contradiction::Ledger(record) | Contradiction::Decision(record)) = *contradiction;
-        let told = self.state.read(|snapshot| snapshot.decisions.settling(slot).cloned());
-        let is_new = self.catalogue.send_if_modified(|catalogue| {
-            let known = catalogue.settling(slot..=slot);
-            !told.is_some_and(|told| known.is_some_and(|it| it.is_of(&told)))
-                && catalogue.disputed.insert(slot, record).is_none()
-        });
-        if is_new {
+        if self.add_dispute(slot, record) {
             let note = self.notebook.append(format!("disputes/{slot}"), format!("\n{record}"));
-            // The refusal is right whatever the disk does, and a node must go on. The note stays dirty.
-            if note.saved_soon().await.is_err() {
+            // The refusal is right whatever the disks do, and a node must go on. Both are tried again.
+            if let (Err(_), false) = tokio::join!(note.saved_soon(), self.archive_disputes_soon()) {
                 tracing::error!(slot, "a dispute is not yet on disk, so a restart would forget it");
             }
         }
+    }
+
+    /// Notes that in memory, and tells whether it is news.
+    fn add_dispute(&self, slot: u64, record: u64) -> bool {
+        let told = self.state.read(|snapshot| snapshot.decisions.settling(slot).cloned());
+        self.catalogue.send_if_modified(|catalogue| {
+            let known = catalogue.settling(slot..=slot);
+            !told.is_some_and(|told| known.is_some_and(|it| it.is_of(&told)))
+                && catalogue.disputed.insert(slot, record).is_none()
+        })
     }
 
     /// Ends the disputes on the slots that `decision` settles, which is in the ledger.
@@ -33,9 +56,53 @@ impl Ledger {
             self.catalogue.borrow().disputed.range(decision.settles()).map(|it| *it.0).collect();
         for slot in slots {
             self.catalogue.send_modify(|catalogue| _ = catalogue.disputed.remove(&slot));
-            if self.notebook.remove(format!("disputes/{slot}")).saved_soon().await.is_err() {
+            let note = self.notebook.remove(format!("disputes/{slot}"));
+            if tokio::join!(note.saved_soon(), self.archive_disputes_soon()) != (Ok(()), true) {
                 tracing::warn!(slot, "a dispute has ended, but a restart would bring it back");
             }
+        }
+    }
+
+    /// Takes in the disputes that earlier runs left in the archive, unless that has been done.
+    pub(in crate::retrieval) async fn recall_archived_disputes(&self) -> Result<(), IdentityError> {
+        let Archived { key: Some(key), recalled, may_have_some } = &self.archived_disputes else {
+            return Ok(());
+        };
+        let recall = || async {
+            self.recall_identity().await?;
+            let disputes = self.archive.disputes(*key).await?;
+            *may_have_some.lock().await = !disputes.is_empty();
+            for (slot, record) in disputes {
+                self.add_dispute(slot, record);
+            }
+            Ok(())
+        };
+        recalled.get_or_try_init(recall).await.copied()
+    }
+
+    /// Makes the archive's copy say what memory does.
+    async fn archive_disputes(&self) -> Result<(), IdentityError> {
+        self.recall_archived_disputes().await?;
+        let mut may_have_some = self.archived_disputes.may_have_some.lock().await;
+        let disputes = self.catalogue.borrow().disputed.clone();
+        *may_have_some |= !disputes.is_empty();
+        if let Some(key) = self.archived_disputes.key.filter(|_| *may_have_some) {
+            self.archive.put_disputes(key, &disputes).await?;
+            *may_have_some = !disputes.is_empty();
+        }
+        Ok(())
+    }
+
+    async fn archive_disputes_soon(&self) -> bool {
+        timeout(ARCHIVE_PATIENCE, Box::pin(self.archive_disputes())).await == Ok(Ok(()))
+    }
+
+    /// Writes that copy in each slot in which there is a dispute, until it is dropped.
+    pub(in crate::retrieval) async fn watch_disputes(&self) {
+        loop {
+            // A store that fails says so itself.
+            _ = self.archive_disputes().await;
+            sleep(self.timing().slot()).await;
         }
     }
 

@@ -6,6 +6,9 @@
 //!
 //! Invariant: a new archive gets an identity of its own before it gets an origin or a record. So one
 //! that has those and no identity has lost just that, or is a backup from before there were any.
+//!
+//! A gateway with no notes gives a new identity to an archive that has lost its own. The others still
+//! know that archive by the mark of the old one.
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
@@ -17,7 +20,7 @@ use crate::retrieval::archive::ArchiveError;
 
 const NOTE: &str = "archive";
 /// Stands for the archive of a note that is damaged.
-const UNNAMED: Known = Known { identity: 0, origin: None, is_stray: false };
+const UNNAMED: Known = Known { identity: 0, origin: None, reach: None, is_stray: false };
 
 /// Why nothing may be confirmed into an archive, or denied by it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -59,25 +62,26 @@ struct State {
 struct Known {
     identity: u64,
     origin: Option<u64>,
+    /// The slot back to which its ledger has been filled. A backup may not go back as far.
+    reach: Option<u64>,
     /// Whether this is an empty one that stood in for the gateway's own, whose identity was never noted.
     is_stray: bool,
 }
 
 impl Known {
     fn parse(text: &str) -> Option<Self> {
-        let (identity, origin) = text.split_once('\n')?;
+        let (identity, slots) = text.split_once('\n')?;
+        let [origin, reach] = [0, 1].map(|line| slots.lines().nth(line)?.parse().ok());
         let (is_stray, identity) =
             (identity.starts_with("not "), identity.trim_start_matches("not "));
-        Some(Self { identity: identity.parse().ok()?, origin: origin.parse().ok(), is_stray })
+        Some(Self { identity: identity.parse().ok()?, origin, reach, is_stray })
     }
 
     fn text(self) -> String {
         let not = if self.is_stray { "not " } else { "" };
-        format!(
-            "{not}{}\n{}",
-            self.identity,
-            self.origin.map_or(String::new(), |slot| slot.to_string())
-        )
+        let [origin, reach] = [self.origin, self.reach]
+            .map(|slot| slot.map_or(String::new(), |slot| slot.to_string()));
+        format!("{not}{}\n{origin}\n{reach}", self.identity)
     }
 }
 
@@ -148,11 +152,33 @@ impl Ledger {
             Err(error) => self.name_archive(state, error == ArchiveError::Missing).await?,
         };
         let known = state.known.unwrap_or(Known { identity, ..UNNAMED });
-        if (known.identity == identity) == known.is_stray {
-            return Err(IdentityError::Foreign);
-        }
+        let identity = match (known.is_stray, known.identity == identity) {
+            (false, true) | (true, false) => identity,
+            (false, false) if self.has_had(known.identity).await? => known.identity,
+            _ => return Err(IdentityError::Foreign),
+        };
+        known.reach.into_iter().for_each(|slot| self.reach_back_to(slot));
         let origin = self.catalogue.borrow().origin.or(known.origin);
-        self.remember(state, Known { identity, origin, is_stray: false });
+        let reach = self.catalogue.borrow().filled_from();
+        self.remember(state, Known { identity, origin, reach, is_stray: false });
+        Ok(())
+    }
+
+    async fn has_had(&self, identity: u64) -> Result<bool, ArchiveError> {
+        match self.archive.mark(identity).await {
+            Err(error @ ArchiveError::Unreachable) => Err(error),
+            mark => Ok(mark != Err(ArchiveError::Missing)),
+        }
+    }
+
+    /// Makes sure that this gateway's own archive has the mark by which it knows it.
+    pub(in crate::retrieval) async fn keep_mark(&self) -> Result<(), IdentityError> {
+        let Some(known) = self.identity.state.lock().await.known else { return Ok(()) };
+        if self.archive.mark(known.identity).await.is_err() {
+            // It may be missing because the volume has just been unmounted.
+            self.check_identity().await?;
+            self.archive.put_mark(known.identity).await?;
+        }
         Ok(())
     }
 
@@ -176,6 +202,7 @@ impl Ledger {
         let mut identity = archive.draw();
         match (state.known.filter(|known| !known.is_stray), origin) {
             (Some(UNNAMED), _) => {}
+            (Some(known), _) if self.has_had(known.identity).await? => identity = known.identity,
             (Some(known), Some(_)) if origin == known.origin => identity = known.identity,
             (Some(known), None) if !is_missing && !archive.is_foreign() => {
                 identity = known.identity
@@ -187,7 +214,7 @@ impl Ledger {
             }
             (None, None) if self.has_noted_receipts().await && !has_records().await? => {
                 let identity = archive.name(identity).await?;
-                self.remember(state, Known { identity, origin, is_stray: true });
+                self.remember(state, Known { identity, is_stray: true, ..UNNAMED });
                 return Ok(identity);
             }
             _ => {}

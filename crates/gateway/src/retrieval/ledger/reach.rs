@@ -2,17 +2,23 @@
 //!
 //! Invariant: the first slot only moves back, and a Keccak commitment is denied only once the slot
 //! before it has been seen to have no record. So history that was filled in is answered for even if the
-//! object `reach` is lost, is behind, or was never written.
+//! object `reach` is lost, is behind, or was never written. A backup may lack that history altogether, so the
+//! reach is also noted with the archive's [identity](super::identity).
 
 use futures_util::future::join_all;
 use larkspur_objects::lane::REQUESTS_MAX;
 
-use super::Ledger;
+use super::{IdentityError, Ledger};
 use crate::retrieval::archive::ArchiveError;
 
 impl Ledger {
     /// Reads how far back the ledger goes, and writes that down if the archive says less.
-    pub(in crate::retrieval) async fn keep_reach(&self) -> Result<(), ArchiveError> {
+    pub(in crate::retrieval) async fn keep_reach(&self) -> Result<(), IdentityError> {
+        // That takes in the noted reach.
+        match self.recall_identity().await {
+            Ok(()) | Err(IdentityError::Foreign) => {}
+            Err(error) => return Err(error),
+        }
         let (_, written) =
             tokio::try_join!(self.origin(), self.if_sound(true, || self.archive.reach()))?;
         written.into_iter().for_each(|slot| self.reach_back_to(slot));
@@ -27,12 +33,12 @@ impl Ledger {
         }
         let filled = self.catalogue.borrow().filled_from();
         match filled.filter(|filled| written.is_none_or(|written| *filled < written)) {
-            Some(filled) => self.archive.put_reach(filled).await,
+            Some(filled) => Ok(self.archive.put_reach(filled).await?),
             None => Ok(()),
         }
     }
 
-    fn reach_back_to(&self, slot: u64) {
+    pub(super) fn reach_back_to(&self, slot: u64) {
         self.catalogue.send_if_modified(|catalogue| {
             let is_earlier = catalogue.reach.is_none_or(|reach| slot < reach);
             if is_earlier {

@@ -105,3 +105,26 @@ async fn a_failing_disk_refills_no_quota() {
     files.set_unreadable(None);
     assert!(matches!(put(&running, &payer, 2).await, Err(PutRefusal::QuotaSpent(_))));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_dispute_outlasts_a_data_dir_that_fails_or_is_lost() {
+    for is_wiped in [false, true] {
+        let (world, shelf, files) = world_and_files().await;
+        let (running, unknown) = (world.start(&shelf, USUAL), Commitment::Keccak(NEVER_PUT));
+        let truth = world.next_decision().await;
+        let lie = Arc::new(Decision { accepted: None, ..Decision::clone(&truth) });
+        sleep(OVER_AN_HOUR).await;
+        files.set_unwritable((!is_wiped).then_some(""));
+        assert!(!tell(&running.gateway, &lie).await);
+        drop(running);
+        files.set_unwritable(None);
+        if is_wiped {
+            files.restore(Default::default());
+        }
+        let running = world.start(&shelf, USUAL);
+        assert_eq!(running.insist(&unknown).await, Err(GetRefusal::Disputed(truth.info.slot)));
+        assert!(tell(&running.gateway, &truth).await);
+        drop(running);
+        assert_eq!(world.start(&shelf, USUAL).insist(&unknown).await, Err(GetRefusal::Unknown));
+    }
+}

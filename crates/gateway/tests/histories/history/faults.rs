@@ -104,9 +104,10 @@ impl History {
         }
     }
 
-    /// Takes the operator's step at each gateway which says that its archive is another one.
+    /// Takes the operator's step at each gateway which has reason to say that its archive is another one.
     pub(super) fn adopt_archives(&self) {
-        for (process, notebook) in self.processes.iter().zip(&self.notebooks) {
+        for who in (0..3).filter(|who| self.may_be_foreign[DISK_OF[*who]]) {
+            let (process, notebook) = (&self.processes[who], &self.notebooks[who]);
             if process.as_ref().is_some_and(|process| process.gateway.ledger.archive.is_foreign()) {
                 _ = notebook.remove("archive");
             }
@@ -134,7 +135,10 @@ impl History {
     }
 
     /// Excuses the puts that need one of `names`, which are lost, if no copy can be had.
-    fn excuse(&self, disk: usize, names: &[String]) {
+    fn excuse(&mut self, disk: usize, names: &[String]) {
+        let is_gone = |name| !self.disks[disk].lock().objects.contains_key(name);
+        self.may_be_foreign[disk] |=
+            names.iter().any(|name| name.contains("/identities/") && is_gone(name));
         let custody = &self.chain.truth().custody;
         for put in self.log().confirmed.iter_mut().filter(|put| DISK_OF[put.gateway] == disk) {
             let (slot, digest) = (put.place.slot, hex::encode(put.payload.digest.0));
@@ -146,6 +150,7 @@ impl History {
 
     fn wipe(&mut self, disk: usize) {
         self.disks[disk].lock().objects.clear();
+        self.may_be_foreign[disk] = true;
         let custody = &self.chain.truth().custody;
         for put in self.log().confirmed.iter_mut().filter(|put| DISK_OF[put.gateway] == disk) {
             put.is_wiped = true;

@@ -70,7 +70,7 @@ async fn a_backup_from_before_identities_is_taken() {
     for has_origin in [true, false] {
         let (world, shelf, running) = in_use(has_origin).await;
         drop(running);
-        shelf.disk.lock().objects.remove(&path("identity"));
+        shelf.remove_all("identit");
         assert_eq!(world.start(&shelf, USUAL).confirms_and_denies().await, [true; 2]);
     }
 }
@@ -79,7 +79,7 @@ async fn a_backup_from_before_identities_is_taken() {
 async fn the_first_start_after_an_upgrade_notices_an_empty_archive() {
     let (world, shelf, running) = in_use(false).await;
     drop(running);
-    shelf.remove("identity");
+    shelf.remove_all("identit");
     let volume = shelf.disk.lock().objects.clone();
     for starts in [&[true][..], &[false, false, true]] {
         shelf.forget_archive().await;
@@ -182,4 +182,28 @@ async fn a_slow_backup_that_lacks_no_put_is_not_damaged() {
     let running = world.start(&shelf, USUAL);
     sleep(RETENTION / 4).await;
     assert_eq!(running.gateway.keeper.status().damaged_slots, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_archive_that_loses_its_identity_stays_in_use() {
+    for (has_origin, restarts) in [(false, false), (true, false), (true, true)] {
+        let (world, shelf, running) = in_use(has_origin).await;
+        let running = (!restarts).then_some(running);
+        let lost = [path("identity"), path("origin")];
+        shelf.disk.lock().objects.retain(|name, _| !lost.contains(name));
+        let running = running.unwrap_or_else(|| world.start(&shelf, USUAL));
+        assert_eq!(running.confirms_and_denies().await, [true; 2], "{has_origin} {restarts}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_archive_that_a_newcomer_has_renamed_stays_in_use() {
+    let (world, shelf, running) = in_use(true).await;
+    drop(running);
+    let shared = Shelf::with_data_dir();
+    shared.disk.lock().objects = shelf.disk.lock().objects.clone();
+    shared.disk.lock().objects.insert(path("identity"), "rot".into());
+    assert_eq!(world.start(&shared, USUAL).confirms_and_denies().await, [true; 2], "set-up");
+    shelf.disk.lock().objects = shared.disk.lock().objects.clone();
+    assert_eq!(world.start(&shelf, USUAL).confirms_and_denies().await, [true; 2]);
 }

@@ -31,10 +31,6 @@ impl Shelf {
     fn content(&self, name: &str) -> Option<Bytes> {
         self.disk.lock().objects.get(&path(name)).cloned()
     }
-
-    fn remove_all(&self, folder: &str) {
-        self.disk.lock().objects.retain(|name, _| !name.starts_with(&path(folder)));
-    }
 }
 
 fn slot_of(name: &Commitment) -> u64 {
@@ -217,4 +213,38 @@ async fn an_object_of_every_kind_is_mended_or_reported() {
         assert!(!is_reported(), "{name} is still reported");
     }
     assert_eq!(neglected, []);
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "known bug archive-14: BROKEN: the follower keeps a gap"]
+async fn a_source_from_before_tables_were_kept_fills_in_anothers_blob() {
+    for is_control in [true, false] {
+        let (world, shelf) = (World::new().await, Shelf::new());
+        let first = world.start(&shelf, USUAL);
+        world.list(&batch(), 1).await;
+        sleep(OVER_AN_HOUR).await;
+        if !is_control {
+            ["tables/", "decisions/", "inventory/"]
+                .iter()
+                .for_each(|folder| shelf.remove_all(folder));
+        }
+        let answer = world.start_behind(&first, &Shelf::new(), USUAL).insist(&UNKNOWN).await;
+        demand(is_control, answer == Err(GetRefusal::Unknown), "the follower keeps a gap");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn filled_history_is_not_denied_after_a_restore() {
+    let ((world, first, names), shelf) = (with_an_old_batch().await, Shelf::with_data_dir());
+    let origin = world.next_decision().await.info.slot;
+    Archive::new(shelf.clone(), NETWORK).begin(origin).await.unwrap();
+    let backup = shelf.disk.lock().objects.clone();
+    let follower = world.start_behind(&first, &shelf, USUAL);
+    assert_eq!(follower.insist(&names[1]).await, Ok(batch().bytes));
+    sleep(2 * SLOT).await;
+    drop(follower);
+    shelf.disk.lock().objects = backup;
+    let (alone, name) = (world.start(&shelf, USUAL), Commitment::Keccak(batch().digest));
+    assert_ne!(alone.insist(&name).await, Err(GetRefusal::Unknown));
+    assert!(alone.gateway.keeper.status().unsure_slots > 0);
 }
