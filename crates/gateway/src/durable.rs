@@ -152,7 +152,9 @@ impl Gateway {
         let id = payload.id();
         let first_slot = match self.outcomes.stored(id).await? {
             Some(Outcome::Published(place, start))
-                if (self.clock)().since(start) < REPEATS_WITHIN =>
+                if (self.clock)().since(start) < REPEATS_WITHIN
+                    // A copy of a live archive may have the outcome, and lack the payload.
+                    && self.keeper.holds(&place, id.digest).await? =>
             {
                 return Ok(Past::Repeat(Outcome::Published(place, start)));
             }

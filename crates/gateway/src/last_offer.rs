@@ -56,10 +56,24 @@ impl Gateway {
         *self.last_offer.of_earlier_runs.get_or_init(read).await
     }
 
-    /// Until when offers may stand that the notebook has no trails of.
-    pub(crate) fn unknown_offers_lapse(&self) -> Option<Time> {
+    /// Until when offers of earlier runs may stand.
+    pub(crate) fn earlier_offers_lapse(&self) -> Option<Time> {
         let Some(last) = self.last_offer.of_earlier_runs.get() else { return Some(Time(u64::MAX)) };
-        Some(last.as_ref()?.lapses).filter(|lapses| !self.trails.has_recalled(*lapses))
+        Some(last.as_ref()?.lapses)
+    }
+
+    /// The same, if the notebook's trails do not reach that far.
+    pub(crate) fn unknown_offers_lapse(&self) -> Option<Time> {
+        self.earlier_offers_lapse().filter(|lapses| !self.trails.has_recalled(*lapses))
+    }
+
+    /// Tells the keeper whether the archive shows that `data_dir` has lost notes of earlier runs.
+    pub(crate) async fn look_for_lost_notes(&self) {
+        let started = (self.clock)();
+        self.recalled().await;
+        self.last_offer_of_earlier_runs().await;
+        let are_lost = self.ledger.notebook.has_files() && self.unknown_offers_lapse().is_some();
+        self.keeper.salvage(are_lost.then_some(started)).await;
     }
 
     /// Returns once the archive shows that offers may be made for the slot of `info`.

@@ -2,7 +2,8 @@
 //!
 //! | File, under `gateway/` and a name for the chain and the gateway's first key | Each line |
 //! |---|---|
-//! | `archive` | the identity of the gateway's archive, and then its origin |
+//! | `archive` | the identity of the gateway's archive, and then its origin and its reach |
+//! | `salvage` | when these notes were last found to have been lost |
 //! | `pace` | the machine's boot, when the most punctual announcement was due, and the uptime when it came |
 //! | `receipts/SLOT` | a receipt that the archive has had for that slot |
 //! | `disputes/SLOT` | a record that the consensus client's decision on that slot has contradicted |

@@ -51,10 +51,12 @@ impl Gateway {
     }
 
     /// Whether a put of `digest` is in progress here, or may have left an offer that may yet be taken.
+    ///
+    /// The last offers of an earlier run may be of any payload, since `data_dir` may be a copy from amid them.
     pub fn may_yet_publish(&self, digest: Digest) -> bool {
         self.recalled_serial.borrow().is_none()
             || self.outbox.lock().has(digest)
-            || [self.unknown_offers_lapse(), self.trails.lapses(digest)]
+            || [self.earlier_offers_lapse(), self.trails.lapses(digest)]
                 .into_iter()
                 .flatten()
                 .any(|lapses| self.is_undecided(lapses))

@@ -2,7 +2,7 @@
 //!
 //! An outcome that the archive has lost or damaged is written again from the notebook.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -31,13 +31,15 @@ const PAUSE: Duration = Duration::from_secs(1);
 pub(crate) struct Outcomes {
     ledger: Arc<Ledger>,
     keeper: Arc<Keeper>,
-    /// Whether the archive has back what it may have lost while this gateway was down.
+    /// Whether the archive has back the latest outcomes, which it may have lost while this gateway was down.
     is_restored: watch::Sender<bool>,
+    is_whole: watch::Sender<bool>,
 }
 
 impl Outcomes {
     pub fn new(ledger: Arc<Ledger>, keeper: Arc<Keeper>) -> Self {
-        Self { ledger, keeper, is_restored: watch::Sender::new(false) }
+        let [is_restored, is_whole] = [false; 2].map(watch::Sender::new);
+        Self { ledger, keeper, is_restored, is_whole }
     }
 
     /// Records `outcome`, unless `id` is published in `first_slot` or later. Gives the one that stands.
@@ -104,21 +106,52 @@ impl Outcomes {
 
     /// Holds the archive against the notes, until it is dropped.
     pub async fn keep_checking(&self) {
-        // A restore takes away the latest outcomes, so the first slot that is whole ends the loss.
-        for slot in self.slots().await.into_iter().rev() {
-            let repairs = loop {
-                match self.check(slot).await {
-                    Err(PutRefusal::NoArchive) => sleep(PAUSE).await,
-                    repairs => break repairs,
-                }
-            };
-            if repairs == Ok(0) {
+        let mut unchecked = VecDeque::from_iter(self.slots().await.into_iter().rev());
+        // A restore takes away the latest outcomes, so as a rule the first slot that is whole ends the loss.
+        for _ in 0..unchecked.len() {
+            if self.check_next(&mut unchecked).await == Some(0) {
                 break;
             }
         }
         self.is_restored.send_modify(|is_restored| *is_restored = true);
+        // But a backup may be from amid those slots, and an earlier repair may have been cut short.
+        let rest = async {
+            while !unchecked.is_empty() {
+                if self.check_next(&mut unchecked).await.is_none() {
+                    sleep(PAUSE).await;
+                }
+            }
+            self.is_whole.send_modify(|is_whole| *is_whole = true);
+        };
         let timing = self.ledger.timing();
-        tokio::join!(biased; self.go_round(timing.slots_in(timing.custody())), self.go_round(usize::MAX));
+        let last_hour = self.go_round(timing.slots_in(timing.custody()));
+        tokio::join!(biased; rest, last_hour, self.go_round(usize::MAX));
+    }
+
+    /// Checks the first of the `unchecked` slots, and tells how many repairs it needed. One whose
+    /// note cannot be read goes last.
+    async fn check_next(&self, unchecked: &mut VecDeque<u64>) -> Option<usize> {
+        let slot = unchecked.pop_front()?;
+        loop {
+            match self.check(slot).await {
+                Err(PutRefusal::NoArchive) => sleep(PAUSE).await,
+                repairs => return repairs.inspect_err(|_| unchecked.push_back(slot)).ok(),
+            }
+        }
+    }
+
+    /// Whether all the notes of earlier runs have been checked. Until then a missing outcome proves nothing.
+    pub fn is_whole(&self) -> bool {
+        *self.is_whole.borrow()
+    }
+
+    /// Waits for that.
+    pub async fn gets_whole(&self) -> Result<(), PutRefusal> {
+        let mut is_whole = self.is_whole.subscribe();
+        while !*is_whole.borrow_and_update() {
+            _ = timeout(TIMEOUT, is_whole.changed()).await.map_err(|_| PutRefusal::Unsure)?;
+        }
+        Ok(())
     }
 
     /// Checks the outcomes of the latest so many `slots` again and again.

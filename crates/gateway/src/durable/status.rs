@@ -43,7 +43,12 @@ impl Gateway {
                 return Ok(Some(queued));
             }
         }
-        Ok(self.outcome(id).await?.map(PutStatus::from))
+        let (was_whole, mut outcome) = (self.outcomes.is_whole(), self.outcome(id).await?);
+        if outcome.is_none() && !was_whole {
+            self.outcomes.gets_whole().await?;
+            outcome = self.outcome(id).await?;
+        }
+        Ok(outcome.map(PutStatus::from))
     }
 
     /// The outcome of `id`. Only the gateway's own archive can show that it is not published.

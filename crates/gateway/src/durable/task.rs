@@ -52,6 +52,7 @@ impl Gateway {
             biased;
             self.run_tasks(),
             self.last_offer_of_earlier_runs(),
+            self.look_for_lost_notes(),
             self.ledger.notebook.clone().keep_saving(),
             self.outcomes.keep_checking(),
             self.probe_reads(),

@@ -11,6 +11,7 @@ mod custody;
 mod facts;
 mod puts;
 mod rounds;
+mod salvage;
 mod watches;
 
 use std::collections::{BTreeMap, HashMap};
@@ -19,6 +20,7 @@ use std::time::Duration;
 
 use larkspur_rollup::bundle::Payload;
 use larkspur_rollup::commitment::Place;
+use larkspur_wire::Time;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
@@ -88,6 +90,8 @@ struct Notes {
     mended: u64,
     missed: u64,
     backlog: Backlog,
+    /// The blobs of slots that began before this are copied whole.
+    salvages_until: Time,
     /// Whether listings fail, and a probe has shown whether all else does too.
     is_unlistable: bool,
 }
@@ -270,9 +274,9 @@ impl Keeper {
 
     /// Whether something of `slot` is wanted, and is not yet owed. If it is, the rounds look after it.
     async fn is_uncopied(&self, slot: u64) -> bool {
-        let is_owed = |receipts| self.wanted.is_covered_by(&receipts);
-        !self.wanted.receipts.is_empty()
-            && !self.ledger.archive.receipts(slot).await.is_ok_and(is_owed)
+        let wanted = self.wanted_of(slot);
+        let is_owed = |receipts| wanted.is_covered_by(&receipts);
+        !wanted.receipts.is_empty() && !self.ledger.archive.receipts(slot).await.is_ok_and(is_owed)
     }
 
     fn note_mended(&self, slot: u64) {

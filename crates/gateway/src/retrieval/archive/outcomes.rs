@@ -12,7 +12,7 @@ use larkspur_rollup::commitment::{Commitment, Place};
 use larkspur_rollup::namespace::PutId;
 use larkspur_wire::{Cursor, Malformed, PublicKey, Time};
 
-use super::{Archive, ArchiveError, Result};
+use super::{Archive, ArchiveError, Receipt, Result};
 use crate::trails::Trail;
 
 /// How a durable put has ended.
@@ -86,6 +86,23 @@ impl Archive {
             Err(error @ ArchiveError::Unreachable) => Err(error),
             _ => self.write(&name(kind, id), &content).await.map(|()| outcome.clone()),
         }
+    }
+
+    /// Gives a published put its receipt back, if the object `name` with this `content` is its outcome.
+    /// A copy of a live archive may have only the outcome. The checks then mend the payload or report it.
+    pub(super) async fn keep_receipt_of(&self, name: &str, content: &[u8]) -> Result<()> {
+        let id = name.strip_prefix("puts/published/").and_then(|name| PutId::parse(name.get(3..)?));
+        let (Some(id), Some(Outcome::Published(place, _))) =
+            (id, Outcome::decode("published", content))
+        else {
+            return Ok(());
+        };
+        let (slot, receipt) = (place.slot, Receipt::Payload(id.digest));
+        // One that has been reported, and is gone, has been given up.
+        if self.has_receipt(slot, receipt).await? || self.reported(slot).await?.contains(&receipt) {
+            return Ok(());
+        }
+        self.put_receipt(slot, receipt).await
     }
 
     /// Why the put of `id` with the ticket number `serial` was given up, if it was.

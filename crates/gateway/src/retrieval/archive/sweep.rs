@@ -61,7 +61,9 @@ impl Archive {
             Err(_) => None,
         };
         match self.insist(|| self.read(name)).await {
-            Ok(_) => _ = self.take_stock(name).await,
+            Ok(content) => {
+                _ = tokio::join!(self.take_stock(name), self.keep_receipt_of(name, &content))
+            }
             Err(ArchiveError::Unreachable) => {}
             Err(error @ ArchiveError::Missing) => match is_noted().await {
                 Some(true) => self.note_damaged(name, error),

@@ -11,6 +11,7 @@ use crate::retrieval::archive::{ArchiveError, Receipt};
 use crate::retrieval::blob::{Blob, CopyError};
 use crate::retrieval::custodians::ReadClass;
 use crate::retrieval::record::Record;
+use crate::retrieval::wanted::Wanted;
 
 /// How fast a round reads. An hour of full blobs then takes about 15 minutes.
 const CHECKED_BYTES_PER_S: f64 = (16 << 20) as f64;
@@ -23,8 +24,8 @@ impl Keeper {
             return None;
         }
         let mut trouble = Trouble::Damaged;
-        let outcome =
-            self.restore(slot, !self.wanted.receipts.is_empty() && is_mendable, &mut trouble).await;
+        let wanted = if is_mendable { self.wanted_of(slot) } else { Wanted::default() };
+        let outcome = self.restore(slot, &wanted, &mut trouble).await;
         let mark = format!("damaged/{slot}");
         match &outcome {
             Err(CopyError::Archive(ArchiveError::Unreachable)) if trouble != Trouble::Uncopied => {}
@@ -53,15 +54,15 @@ impl Keeper {
         outcome.ok().flatten()
     }
 
-    /// Makes the archive hold all that it owes for `slot`, and all that is wanted if it `wants_all`.
+    /// Makes the archive hold all that it owes for `slot`, and all that is `wanted`.
     /// It sets `trouble` to what a failure would mean.
     async fn restore(
         &self,
         slot: u64,
-        wants_all: bool,
+        wanted: &Wanted,
         trouble: &mut Trouble,
     ) -> Result<Option<Arc<Record>>, CopyError> {
-        let archive = &self.ledger.archive;
+        let (archive, wants_all) = (&self.ledger.archive, !wanted.receipts.is_empty());
         // Ours are copied first, so that a put which is confirmed meanwhile does not look lost.
         let mut owed = self.receipts.of(slot).await;
         let stored = match archive.receipts(slot).await {
@@ -102,16 +103,16 @@ impl Keeper {
         let facts = self.restore_facts(&record, listing, !owed.is_empty()).await;
         let blob = Blob::new(self.ledger.clone(), record.clone(), ReadClass::Background);
         let bytes = blob.restore(&owed).await;
-        if wants_all && !self.wanted.is_covered_by(&owed) {
+        if wants_all && !wanted.is_covered_by(&owed) {
             // A confirmed put that is lost is damage, even in a slot that has yet to be copied whole.
             if matches!(bytes, Ok(_) | Err(CopyError::Archive(ArchiveError::Unreachable))) {
                 *trouble = Trouble::Uncopied;
             }
             // Reading a blob that cannot be written would only load the custodians.
             archive.probe().await?;
-            blob.keep(&self.wanted.receipts).await?;
+            blob.keep(&wanted.receipts).await?;
             *trouble = Trouble::Damaged;
-            self.receipts.add(slot, self.wanted.receipts.clone()).in_background();
+            self.receipts.add(slot, wanted.receipts.clone()).in_background();
         } else {
             let bytes = bytes?;
             if blob.has_written() || had_lost_receipts {

@@ -4,12 +4,13 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use larkspur_rollup::bundle::Digest;
+use larkspur_rollup::commitment::Place;
 use larkspur_rollup::namespace::PutId;
 use larkspur_wire::Time;
 use tokio::time::{Instant, timeout};
 
 use super::Keeper;
-use crate::retrieval::archive::ArchiveError;
+use crate::retrieval::archive::{ArchiveError, Receipt};
 use crate::retrieval::custodians::ReadClass;
 
 impl Keeper {
@@ -103,5 +104,18 @@ impl Keeper {
         Ok(record
             .filter(|record| record.place_of_put(id).is_some())
             .map(|record| (slot, record.start)))
+    }
+
+    /// Whether the archive has the bytes at `place`, and a receipt for them as the payload with `digest`.
+    pub(crate) async fn holds(&self, place: &Place, digest: Digest) -> Result<bool, ArchiveError> {
+        let (archive, slot) = (&self.ledger.archive, place.slot);
+        let record = archive.if_there(|| archive.record(slot)).await?;
+        let Some(listing) = record.and_then(|record| record.blob) else { return Ok(false) };
+        for number in listing.segments_of(&place.bytes()) {
+            if archive.if_there(|| archive.segment(slot, &listing, number)).await?.is_none() {
+                return Ok(false);
+            }
+        }
+        archive.has_receipt(slot, Receipt::Payload(digest)).await
     }
 }

@@ -2,6 +2,7 @@
 
 mod denials;
 mod identity;
+mod restores;
 
 use super::*;
 

@@ -210,12 +210,13 @@ async fn a_restarted_gateway_neither_denies_nor_publishes_twice_what_it_had_offe
         let running = world.start(&shelf, USUAL);
         assert!(running.gateway.may_yet_publish(batch().digest));
         sleep(SECOND).await;
-        assert!(
-            running.gateway.may_yet_publish(batch().digest)
-                && !running.gateway.may_yet_publish(NEVER_PUT)
-        );
+        assert!(running.gateway.may_yet_publish(batch().digest));
+        let trails = &running.gateway.trails;
+        assert!(trails.lapses(batch().digest).is_some() && trails.lapses(NEVER_PUT).is_none());
+        assert_eq!(running.gateway.unknown_offers_lapse(), None);
         assert_eq!(running.put(&batch()).await.slot, 0);
         sleep(3 * SLOT).await;
+        assert!(!running.gateway.may_yet_publish(NEVER_PUT));
         assert_eq!(world.chain.truth().published[&batch().digest], 1);
     }
 }

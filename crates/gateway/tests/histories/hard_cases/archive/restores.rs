@@ -1,0 +1,157 @@
+//! A `data_dir` that is lost or goes back, alone or together with its archive.
+
+use super::super::notes::world_and_files;
+use super::*;
+use crate::PutStatus;
+
+fn later() -> Payload {
+    Payload::new("a later batch".into())
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_offer_made_just_after_a_backup_is_not_denied() {
+    let (world, shelf, files) = world_and_files().await;
+    let running = world.start(&shelf, USUAL);
+    assert!(timeout(SECOND, running.put(&batch())).await.is_err());
+    let backup = files.copy();
+    assert!(timeout(SECOND, running.put(&later())).await.is_err());
+    drop(running);
+    files.restore(backup);
+    let running = world.start(&shelf, USUAL);
+    sleep(SECOND).await;
+    assert!(running.gateway.may_yet_publish(later().digest));
+    sleep(3 * SLOT).await;
+    assert_eq!(world.chain.truth().published[&later().digest], 1);
+    assert!(!running.gateway.may_yet_publish(NEVER_PUT));
+}
+
+/// A backup that `is_torn` has copied the ledger later than the payloads and their receipts.
+#[tokio::test(start_paused = true)]
+async fn a_restore_without_data_dir_loses_no_put_of_the_last_hour() {
+    for (is_torn, restarts) in [(false, false), (true, false), (false, true)] {
+        let (world, shelf, files) = world_and_files().await;
+        let running = world.start(&shelf, USUAL);
+        running.put(&batch()).await;
+        let mut backup = shelf.disk.lock().objects.clone();
+        sleep(5 * SLOT).await;
+        let slot = running.put(&later()).await.slot;
+        drop(running);
+        sleep(RETENTION / 4).await;
+        let objects = shelf.disk.lock().objects.clone();
+        backup.extend(objects.into_iter().filter(|(name, _)| is_torn && *name > path("puts")));
+        shelf.disk.lock().objects = backup;
+        files.restore(Default::default());
+        if restarts {
+            world.start(&shelf, USUAL).put(&Payload::new("a third batch".into())).await;
+            // That run did not get as far as this slot.
+            ["blobs", "kept"]
+                .iter()
+                .for_each(|folder| shelf.remove_all(&format!("{folder}/{slot}/")));
+        }
+        let running = world.start(&shelf, USUAL);
+        sleep(OVER_AN_HOUR).await;
+        assert_eq!(running.get(later().digest).await, Ok(later().bytes), "{is_torn} {restarts}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_blobs_from_before_a_loss_of_notes_are_kept_whole() {
+    for is_wiped in [false, true] {
+        let (world, shelf, files) = world_and_files().await;
+        world.start(&shelf, USUAL).put(&batch()).await;
+        let before = world.list(&later(), 1).await;
+        if is_wiped {
+            files.restore(Default::default());
+        }
+        let _running = world.start(&shelf, USUAL);
+        sleep(2 * SLOT).await;
+        let after = world.list(&later(), 3).await;
+        let kept = [before, after].map(|slot| shelf.has(&format!("kept/{slot}/all")));
+        assert_eq!(kept, [is_wiped, false]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "known bug archive-26: BROKEN: a lost put is not reported"]
+async fn a_put_that_backups_of_both_folders_lack_is_saved_or_reported() {
+    for is_control in [true, false] {
+        let (world, shelf, files) = world_and_files().await;
+        let running = world.start(&shelf, USUAL);
+        running.put(&batch()).await;
+        let (objects, notes) = (shelf.disk.lock().objects.clone(), files.copy());
+        running.put(&later()).await;
+        drop(running);
+        shelf.disk.lock().objects = objects;
+        if !is_control {
+            files.restore(notes);
+        }
+        let running = world.start(&shelf, USUAL);
+        sleep(OVER_AN_HOUR).await;
+        let holds = running.get(later().digest).await.is_ok()
+            || running.gateway.keeper.status().damaged_slots > 0;
+        demand(is_control, holds, "a lost put is not reported");
+    }
+}
+
+/// The backup has copied `puts/` later than the payloads and their receipts.
+#[tokio::test(start_paused = true)]
+async fn an_outcome_without_its_payload_confirms_no_repeat() {
+    for lost in [&["blobs/", "kept/", "payloads/", "puts/offered/"][..], &["blobs/"]] {
+        let (world, shelf, files) = world_and_files().await;
+        let running = world.start(&shelf, USUAL);
+        running.queue(&batch()).await;
+        sleep(50 * SLOT).await;
+        running.queue(&later()).await;
+        sleep(3 * SLOT).await;
+        drop(running);
+        lost.iter().for_each(|folder| shelf.remove_all(folder));
+        files.restore(Default::default());
+        let running = world.start(&shelf, USUAL);
+        running.gateway.put_durably(&client(0), later()).await.unwrap();
+        let slot = loop {
+            match running.status(&later()).await {
+                Some(PutStatus::Published(place)) => break place.slot,
+                Some(PutStatus::Queued { .. }) => sleep(SECOND).await,
+                status => panic!("{status:?}"),
+            }
+        };
+        assert!(shelf.has(&format!("blobs/{slot}/0")), "without {lost:?}");
+        assert_eq!(world.chain.truth().published[&later().digest], 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_outcome_without_its_payload_is_reported() {
+    let (world, shelf, files) = world_and_files().await;
+    let running = world.start(&shelf, USUAL);
+    running.queue(&batch()).await;
+    sleep(OVER_AN_HOUR).await;
+    drop(running);
+    ["blobs/", "inventory/", "kept/"].iter().for_each(|folder| shelf.remove_all(folder));
+    files.restore(Default::default());
+    let running = world.start(&shelf, USUAL);
+    sleep(RETENTION / 4).await;
+    assert_eq!(running.gateway.keeper.status().damaged_slots, 1);
+    shelf.remove_all("kept/");
+    sleep(RETENTION / 4).await;
+    assert_eq!(running.gateway.keeper.status().damaged_slots, 0, "it cannot be given up");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repair_that_was_cut_short_denies_no_outcome() {
+    let (world, shelf, _) = world_and_files().await;
+    let running = world.start(&shelf, USUAL);
+    sleep(SLOT).await;
+    let mut backup = shelf.disk.lock().objects.clone();
+    for payload in [batch(), later()] {
+        running.queue(&payload).await;
+        sleep(3 * SLOT).await;
+    }
+    let published = running.status(&batch()).await;
+    drop(running);
+    sleep(OVER_AN_HOUR).await;
+    let (objects, repaired) = (shelf.disk.lock().objects.clone(), later().id().to_string());
+    backup.extend(objects.into_iter().filter(|(name, _)| name.ends_with(&repaired)));
+    shelf.disk.lock().objects = backup;
+    assert_eq!(world.start(&shelf, USUAL).status(&batch()).await, published);
+}
