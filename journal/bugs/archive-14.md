@@ -12,4 +12,6 @@
 
 **Cost.** Two small commitments for each table that no source gives.
 
+**Open.** `a_source_from_before_tables_were_kept_fills_in_anothers_blob` shows what is not covered, and is marked. To take the source's word would let it cause a 404.
+
 **Found by.** A tester, on real processes.

@@ -12,4 +12,7 @@
 
 **Cost.** A restart no longer ends the delay that an early announcement causes.
 
+**Open.** [No design can tell the two apart](../how-far-the-chain-has-got.md#hosts-that-are-all-behind). To remember the announcement for good would let one early one delay every later 404.
+`a_gateway_that_has_lagged_with_all_hosts_for_an_hour_denies_no_put` shows it, and is marked.
+
 **Found by.** A tester, on real processes.

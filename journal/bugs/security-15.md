@@ -34,4 +34,6 @@ It asks at most 256, so it gives none with over 426 validators, or about 405 if 
 
 **Since.** A 404 now rests on reports of slots, and not on the time. [That entry](../how-far-the-chain-has-got.md#the-old-bugs) names the tests that keep this fixed.
 
+**Open.** One named host that reports a slot far ahead stops Keccak 404s. To outvote it would let two lagging hosts hide a right one, which gives a wrong 404. `one_host_that_is_far_ahead_stops_no_404` is marked.
+
 **Found by.** A tester.

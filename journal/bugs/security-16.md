@@ -10,4 +10,6 @@ Four validators of seven still cannot speak for the set, since all four may coll
 
 **Test.** `a_report_that_was_ahead_is_forgotten_once_its_host_has_gone`, and `reports_that_could_all_be_colluders_do_not_speak_for_a_set`.
 
+**Open.** Colluders who keep silent leave too few reports, and to accept fewer would let them cause a wrong 404. `the_honest_validators_alone_speak_for_a_set` is marked.
+
 **Found by.** A tester.

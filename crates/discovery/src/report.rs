@@ -258,4 +258,12 @@ mod tests {
         };
         assert_eq!([slot(60, 35, 0), slot(0, 70, 30), slot(0, 0, 0)], [Some(2), Some(2), None]);
     }
+
+    #[test]
+    #[ignore = "known bug security-16: BROKEN: silent colluders leave no report"]
+    fn the_honest_validators_alone_speak_for_a_set() {
+        assert_eq!(among_equals(vec![1; 100], 100, SHARE), Some(1), "the control failed");
+        let slot = among_equals(vec![1; 40], 100, SHARE);
+        assert!(slot.is_some(), "BROKEN: silent colluders leave no report");
+    }
 }

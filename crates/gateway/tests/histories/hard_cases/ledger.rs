@@ -363,3 +363,18 @@ async fn a_true_record_in_place_of_a_lost_false_one_stays_in_the_index() {
     assert_ne!(restarted.insist(&name).await, Err(GetRefusal::Unknown));
     assert_eq!(restarted.insist(&Commitment::Keccak(NEVER_PUT)).await, Err(GetRefusal::Unknown));
 }
+
+#[tokio::test(start_paused = true)]
+#[ignore = "known bug gateway-34: BROKEN: the true decision is refused"]
+async fn a_true_decision_is_taken_after_a_false_one() {
+    for is_control in [true, false] {
+        let (world, shelf) = (World::new().await, Shelf::with_data_dir());
+        let (truth, misled) = (world.next_decision().await, world.start_untold(&shelf, USUAL));
+        let lie = Arc::new(Decision { accepted: None, ..Decision::clone(&truth) });
+        assert!(tell(&misled.gateway, if is_control { &truth } else { &lie }).await);
+        sleep(SLOT).await;
+        drop(misled);
+        let is_taken = tell(&world.start_untold(&shelf, USUAL).gateway, &truth).await;
+        demand(is_control, is_taken, "the true decision is refused");
+    }
+}

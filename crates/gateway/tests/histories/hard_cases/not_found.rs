@@ -277,3 +277,31 @@ async fn a_punctual_announcement_counts_after_a_restart() {
     elsewhere.put(&batch()).await;
     assert_eq!(running.get(batch().digest).await, Ok(batch().bytes));
 }
+
+#[tokio::test(start_paused = true)]
+#[ignore = "known bug open-5: BROKEN: a confirmed put is denied"]
+async fn a_gateway_that_has_lagged_with_all_hosts_for_an_hour_denies_no_put() {
+    for (is_control, lagging_for) in [(true, 20 * SLOT), (false, OVER_AN_HOUR)] {
+        let (world, shelf) = (World::new().await, Shelf::with_data_dir());
+        let (elsewhere, punctual) = (world.start(&Shelf::new(), USUAL), world.start(&shelf, USUAL));
+        sleep(5 * SLOT).await;
+        drop(punctual);
+        let running = world.start(&shelf, Setup { reporters: Some(&[BEHIND]), ..PAUSED });
+        sleep(lagging_for).await;
+        elsewhere.put(&batch()).await;
+        let answer = running.get(batch().digest).await;
+        demand(is_control, answer != Err(GetRefusal::Unknown), "a confirmed put is denied");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "known bug security-15: BROKEN: one host stops every 404"]
+async fn one_host_that_is_far_ahead_stops_no_404() {
+    const AHEAD: Reporter = Reporter { ahead: 1000, ..RIGHT };
+    for (is_control, hosts) in [(true, &[RIGHT; 3]), (false, &[AHEAD, RIGHT, RIGHT])] {
+        let world = World::new().await;
+        let running = world.start(&Shelf::new(), Setup { reporters: Some(hosts), ..USUAL });
+        let answer = running.insist(&Commitment::Keccak(NEVER_PUT)).await;
+        demand(is_control, answer == Err(GetRefusal::Unknown), "one host stops every 404");
+    }
+}
