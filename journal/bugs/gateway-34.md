@@ -18,4 +18,6 @@ published once more.
 **Cost.** The asking pauses for a slot at each refusal. After a refused decision with a false `previous`, the true one is asked for up to
 three slots later. The false record's own slot still needs the operator, as docs/troubleshooting.md says.
 
+**Open.** The gateway cannot tell which of its client's two decisions is true, and to take the later would let a lie undo confirmed puts. `a_true_decision_is_taken_after_a_false_one` is marked.
+
 **Found by.** The seeded histories. An independent check found that their excuses were too wide.
