@@ -212,7 +212,9 @@ impl Ledger {
             {
                 identity = known.identity;
             }
-            (None, None) if self.has_noted_receipts().await && !has_records().await? => {
+            (None, None)
+                if is_missing && self.has_noted_receipts().await && !has_records().await? =>
+            {
                 let identity = archive.name(identity).await?;
                 self.remember(state, Known { identity, is_stray: true, ..UNNAMED });
                 return Ok(identity);

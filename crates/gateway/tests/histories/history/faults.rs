@@ -136,9 +136,12 @@ impl History {
 
     /// Excuses the puts that need one of `names`, which are lost, if no copy can be had.
     fn excuse(&mut self, disk: usize, names: &[String]) {
-        let is_gone = |name| !self.disks[disk].lock().objects.contains_key(name);
-        self.may_be_foreign[disk] |=
-            names.iter().any(|name| name.contains("/identities/") && is_gone(name));
+        let left = BTreeSet::from_iter(self.disks[disk].lock().objects.keys().cloned());
+        let looks_new =
+            !left.iter().any(|name| name.ends_with("/identity") || name.contains("/slots/"));
+        let lacks_mark =
+            names.iter().any(|name| name.contains("/identities/") && !left.contains(name));
+        self.may_be_foreign[disk] |= looks_new || lacks_mark;
         let custody = &self.chain.truth().custody;
         for put in self.log().confirmed.iter_mut().filter(|put| DISK_OF[put.gateway] == disk) {
             let (slot, digest) = (put.place.slot, hex::encode(put.payload.digest.0));
