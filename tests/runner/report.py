@@ -1,12 +1,17 @@
 """Prints each step's end as it happens, and at last where the time went."""
 
+import os
+import re
 from collections import Counter
+from pathlib import Path
 
 from .scheduler import Result
 from .step import Lane, Outcome
 
 # The table names so many of the longest steps of each lane.
 LONGEST = 12
+# So much is shown of the logs of a failed test's processes.
+LOGS_MAX, LINES_OF_A_LOG, LINE_LENGTH_MAX = 24, 8, 200
 
 
 def clock(seconds: float) -> str:
@@ -23,6 +28,14 @@ def kind_of(result: Result) -> str:
     return f"{parts[0]}, {parts[-1] if parts[0] == 'scenario' else result.step.lane.value}"
 
 
+def print_ends_of_logs(output: str) -> None:
+    """Prints the ends of the logs in the folders that a test's `output` names. CI keeps only what is printed."""
+    for folder in re.findall(r"^the logs are in (.+)$", output, re.MULTILINE):
+        for log in sorted(filter(Path.is_file, Path(folder).rglob("*.log")))[:LOGS_MAX]:
+            lines = log.read_text(errors="replace").splitlines()[-LINES_OF_A_LOG:]
+            print(f"--- the end of {log}", *(line[:LINE_LENGTH_MAX] for line in lines), sep="\n")
+
+
 class Report:
     """The results of a run of `total` steps. Unless it `is_verbose`, it prints no output of those that pass."""
 
@@ -33,6 +46,8 @@ class Report:
     def add(self, result: Result) -> None:
         self.results.append(result)
         name, (wall_s, cpu_s, _) = result.step.name, result.cost
+        if result.outcome is Outcome.FAILED and os.environ.get("CI") == "true":
+            print_ends_of_logs(result.output)
         if result.output and (self.is_verbose or result.outcome is not Outcome.PASSED):
             print(f"--- the output of {name}\n{result.output.rstrip()}")
         progress = f"[{clock(end_of(result)):>5} {len(self.results):>3}/{self.total}]"
