@@ -13,6 +13,6 @@ Nothing was tried against the three attacks. Owing each a row would let colluder
 **With silence off,** on the default link, every node in `rough` had its samples by 2.6 s. But 64 of 687 recorded their verdicts just after the true deadline, because their clocks were slow (simulated, scaled down, with the first streams).
 Since such a node gives up 150 ms before the deadline, that run has over 99% on time (one slot). The marked test trusts silence, and stays.
 
-**Test.** `other_nodes_are_on_time_on_rough_links`, which is marked: 89% are on time (simulated, scaled down). The three attacks show only at full scale.
+**Test.** `other_nodes_are_on_time_on_rough_links`, which is marked: since [verdict-45](verdict-45.md) 9 of 687 miss, where 7 may (simulated, scaled down). The three attacks show only at full scale.
 
 **Found by.** The project's own records.

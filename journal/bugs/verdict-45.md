@@ -25,6 +25,9 @@ These are the honest nodes of 219 that missed in the first slot of `crowded-liar
 | Vouchers at a pace, and no subscriptions while on course | 14 |
 | **And** later reminders | none, nor in eight more slots on three seeds |
 
+The first form also stopped a window that had begun, once answered polls made the vouchers look enough. In `rough`, with its thin views, 218 of 687 then missed, where 58 had. Now a window goes on, and 9 miss
+(simulated, scaled down, one slot). `most_other_nodes_are_on_time_on_rough_links` guards that.
+
 **Test.** `crowded-calm` and `crowded-liar` under trust, `crowded_liar_keeps_its_own_expectations` and `colluders_who_answer_late_leave_no_trace_in_later_slots` have lost their marks.
 On racks of 20,000 packets a second 38 to 81 still miss, most for want of samples. That test failed in bb811bb2 too, and stays [checks-2](checks-2.md).
 
