@@ -22,7 +22,10 @@ pub fn datagram(input: &[u8]) {
             assert_eq!(channel.verify(&authentic, 0), None, "a tag was guessed");
             let (slot, nonce) = (input[6].into(), u16::from_le_bytes([input[7], input[8]]));
             let covered = ..input.len() - TAG_BYTES;
-            assert_eq!(channel.encode(slot, nonce, &authentic.message)[covered], input[covered]);
+            // A sender names the slot of its key, which in the roll call is the message's own.
+            let mut sent = input[covered].to_vec();
+            sent[6] = Channel::key_slot(slot, &authentic.message) as u8;
+            assert_eq!(channel.encode(slot, nonce, &authentic.message)[covered], sent);
         }
         _ => {}
     }
