@@ -52,3 +52,6 @@ whether they were in time, and are served as before.
 
 **Open** for that power cut. With one sync before the vote, the disk is the same whether that sync ended just before the deadline or just after it, so a later run cannot say "available". Only a second sync before every vote closes it.
 `an_available_that_is_given_out_at_the_last_moment_survives_a_power_cut` is marked.
+
+That second sync was built, is 22 lines shorter, and is the fix left to finish. With syncs of 400 ms every member stayed on time in `hostile-ruthless`, and in `hostile-worst` under trust (simulated, scaled down, one slot each).
+But their times did not change at all: the simulator seems to start the log's clock after the first sync, so that the log takes the disk for fast and syncs twice anyway. The cost on real slow disks has not been measured.
