@@ -8,9 +8,9 @@
 
 **Failed first.** The ledger's growth alone stood for the reads. But a standby on the same archive wrote the records, and `/health` stayed 200 (real).
 
-**Not covered.** A client whose decisions are steadily minutes late looks like a chain that decides late.
+**Steadily late decisions.** Such a client looked like a chain that decides late. While decisions are too late for puts, the gateway now asks its reporters in each slot, and is unready if one is two decisions ahead twice in a row. If the chain itself is that late it stays ready, since durable puts work and no standby does better. It also does if every reporter is as late, or silent.
 
-**Test.** The tests in `hard_cases/readiness.rs`.
+**Test.** The tests in `hard_cases/readiness.rs`, and `a_client_that_is_steadily_too_late_makes_a_gateway_unready`.
 
 **Cost.** One short read for each blob. On a chain that decides whole epochs, a gateway can be unready until it has seen two of them.
 

@@ -5,6 +5,7 @@
 
 use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use larkspur_grid::Side;
@@ -15,6 +16,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use super::quota::Quota;
+use super::readiness::StorePace;
 use super::refusal::PutRefusal;
 
 /// After so many slots without a confirmation, besides the time that the chain takes to decide, a queue
@@ -61,6 +63,10 @@ pub(super) struct Admission {
     bytes: Ration,
     /// When a put was last confirmed, and whether one has since waited in vain.
     progress: Mutex<(Instant, bool)>,
+    /// Whether the archive's store leaves puts the time.
+    pub store_pace: StorePace,
+    /// Whether the consensus client's decisions come too late for puts, and later than other hosts'.
+    pub is_client_late: AtomicBool,
 }
 
 impl Admission {
@@ -77,6 +83,8 @@ impl Admission {
             pseudonyms: RandomState::new(),
             bytes,
             progress: Mutex::new((Instant::now(), false)),
+            store_pace: StorePace::default(),
+            is_client_late: false.into(),
         }
     }
 
@@ -100,6 +108,7 @@ impl Admission {
             cov_mark::hit!(gateway_is_stuck);
             return Err(PutRefusal::Stuck);
         }
+        self.store_pace.note_taken_on(bytes.min(self.side.capacity_bytes()), self.patience);
         // If only two such payloads fit a blob, each uses up half of one.
         let blob_bytes = self.side.capacity_bytes();
         let bytes = blob_bytes / (blob_bytes / charged_bytes(self.side, bytes));
@@ -125,7 +134,12 @@ impl Admission {
         loop {
             tokio::select! {
                 biased;
-                outcome = &mut put => return outcome.inspect(|_| self.note_progress()),
+                outcome = &mut put => {
+                    if matches!(outcome, Err(PutRefusal::Late)) {
+                        self.store_pace.note_late();
+                    }
+                    return outcome.inspect(|_| self.note_progress());
+                }
                 () = sleep(pause) => pause = self.slot / 12,
             }
             let (served_at, is_stuck) = &mut *self.progress.lock();

@@ -1,9 +1,15 @@
 //! Whether a gateway can confirm puts. It finds that out with no put, since a load balancer sends
 //! none to a gateway that is not ready.
 
+mod store_pace;
+
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
+use tokio::time::sleep;
+
+pub(crate) use self::store_pace::StorePace;
 use crate::gateway::Gateway;
 
 /// By how many slots the ledger may lag the decisions.
@@ -29,11 +35,25 @@ pub enum Hindrance {
     NoReads,
     #[error("the gateway is catching up with the last half hour's slots, and puts wait for that")]
     CatchingUp,
+    #[error(
+        "the gateway's archive is too slow for puts to be confirmed within `gateway.patience_s`"
+    )]
+    SlowArchive,
+    #[error(
+        "the consensus client gives decisions later than other hosts have them, and too late for puts"
+    )]
+    LateDecisions,
 }
 
 impl Gateway {
     /// What keeps puts from being confirmed, if anything does.
     pub fn hindrance(&self) -> Option<Hindrance> {
+        if self.admission.store_pace.is_too_slow() {
+            return Some(Hindrance::SlowArchive);
+        }
+        if self.admission.is_client_late.load(Ordering::Relaxed) {
+            return Some(Hindrance::LateDecisions);
+        }
         if self.unread_blobs.load(Ordering::Relaxed) > UNREAD_BLOBS_MAX {
             return Some(Hindrance::NoReads);
         }
@@ -107,8 +127,39 @@ impl Gateway {
         self.are_notes_failing.load(Ordering::Relaxed)
     }
 
-    /// Tries each slot's builder and `data_dir`, so that a gateway that gets no puts still knows its health.
+    /// Keeps trying all that a put needs, so that a gateway that gets no puts still knows its health.
     pub async fn probe(self: Arc<Self>) {
+        tokio::join!(
+            self.probe_builders_and_notes(),
+            self.probe_decisions(),
+            self.admission.store_pace.watch(&self.ledger.archive, self.spare_time()),
+        );
+    }
+
+    /// What is left of a put's timeout at its slot's deadline, if it had to wait longest for that slot.
+    fn spare_time(&self) -> Duration {
+        let timing = self.network.timing;
+        self.admission.patience.saturating_sub(timing.slot() + timing.deadline())
+    }
+
+    /// While decisions are too late for puts, asks other hosts whether the chain is to blame. If it is,
+    /// no standby could do better, and durable puts still work.
+    async fn probe_decisions(&self) {
+        // One look is not enough: an epoch's decisions reach some hosts a moment before others.
+        let (survey, mut was_late) = (&self.state.survey, false);
+        loop {
+            let is_late = self.finality() > self.spare_time() && {
+                let theirs =
+                    survey.outcome(survey.next_round()).await.and_then(|report| report.decided);
+                self.ledger.latest_decided().is_some_and(|own| theirs > Some(own.saturating_add(1)))
+            };
+            self.admission.is_client_late.store(is_late && was_late, Ordering::Relaxed);
+            was_late = is_late;
+            sleep(self.network.timing.slot()).await;
+        }
+    }
+
+    async fn probe_builders_and_notes(&self) {
         let mut next = 0;
         loop {
             let latest = self.state.wait_for(|snapshot| {

@@ -6,6 +6,7 @@
 
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use larkspur_runtime::tasks;
@@ -34,6 +35,7 @@ pub struct Lane {
     small_turns: Turns,
     large_turns: Turns,
     trouble: Mutex<Option<Trouble>>,
+    moved_bytes: Arc<AtomicU64>,
 }
 
 /// The requests of one size that may run at once.
@@ -82,7 +84,19 @@ impl Lane {
     /// A lane that the log calls `name`. If it `can_abort` a request, it does so when that is overdue.
     pub fn new(name: &'static str, can_abort: bool) -> Self {
         let [small_turns, large_turns] = [REQUESTS_MAX, LARGE_REQUESTS_MAX].map(Turns::new);
-        Self { name, can_abort, small_turns, large_turns, trouble: Mutex::default() }
+        Self {
+            name,
+            can_abort,
+            small_turns,
+            large_turns,
+            trouble: Mutex::default(),
+            moved_bytes: Arc::default(),
+        }
+    }
+
+    /// The bytes of all requests that have succeeded, even if their callers had given up.
+    pub fn moved_bytes(&self) -> u64 {
+        self.moved_bytes.load(Relaxed)
     }
 
     /// Whether the last request failed.
@@ -112,6 +126,10 @@ impl Lane {
             return None;
         };
         let abort_after = if self.can_abort { time } else { Duration::MAX };
+        let moved_bytes = self.moved_bytes.clone();
+        let request = async move {
+            request.await.inspect(|_| _ = moved_bytes.fetch_add(bytes as u64, Relaxed))
+        };
         let task = tasks::errand(async move { (timeout(abort_after, request).await, turn).0 });
         let outcome = match timeout(time, task).await {
             Ok(Ok(Ok(outcome))) => outcome,

@@ -1,5 +1,7 @@
 //! A gateway knows, with no put, whether it could confirm one.
 
+mod probes;
+
 use super::*;
 use crate::Hindrance;
 
