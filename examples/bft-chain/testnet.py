@@ -57,6 +57,7 @@ class Member:
         self.block_data = self.folder / "block-data"
         if role == "builder":
             self.block_data.mkdir()
+        (self.folder / "jwt.hex").touch(0o600)
         (self.folder / "jwt.hex").write_text(os.urandom(32).hex())
 
     def keygen(self, file):

@@ -4,10 +4,12 @@
 
 **Cause.** Only a node's own key has its mode checked, since other programs share the rest. The filter of replays is kept in memory.
 
-**Partly fixed.** Every command in the manual that makes a secret now runs under `umask 077`.
+**Fix.** A process refuses, at its start and at a reload, a JWT secret, API key or TLS key that every user may read or write. A group may, which is how other programs, systemd and Kubernetes share one. Every command in the manual that makes a secret now runs under `umask 077`.
 
-**Open.** To refuse such files would stop every node that was set up by the released script, and those whose container mounts its secrets readable by all.
+**Cost.** A node that was set up by the released script needs one `chmod`, and Kubernetes needs a `defaultMode`. The changelog has both.
 
-**Test.** `readable_secret` in `tests/operator_cases` is expected to fail.
+**Not covered.** The replays, which `SECURITY.md` states.
+
+**Test.** `readable_secret` and `readable_gateway_secrets` in `tests/operator_cases`.
 
 **Found by.** An independent check, by reading.

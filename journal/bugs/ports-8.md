@@ -6,7 +6,9 @@
 
 **Fix.** The configuration is refused if a URL with a user or a password is neither `https` nor on loopback, unless `http.plaintext` is set. That covers `gateway.nitro.ethereum`, and a node with no scheme.
 
-**Test.** `a_password_leaves_the_host_only_in_tls` in `crates/node`.
+**The JWT.** A consensus client on another host could send its tokens without TLS, and anybody on the path could use one for a minute. Such calls now get 401, unless `http.plaintext` is set. The caller's address decides, so a node with a public port and a local client needs no change.
+
+**Test.** `a_password_leaves_the_host_only_in_tls` in `crates/node`, and the case `token_in_the_clear`.
 
 **Cost.** A gateway with such a URL on a private network needs `http.plaintext = true`.
 

@@ -1,5 +1,4 @@
 """Every user of the host can read a node's JWT secret, and so tell it any decision. It must refuse that file."""
-# known bug open-16: FAILED: the node refuses a JWT secret that everybody can read
 
 from fleet import lone_node
 from harness import LARKSPURD, check, folder, passed, start, wait_for

@@ -14,6 +14,8 @@ TRUSTS_SILENCE = False
 # Further lines for the table [network], in the files that are written from now on.
 TIMING = ""
 secret = os.urandom(32)
+# A node refuses a secret that everybody can read.
+os.umask(0o027)
 (folder / "jwt.hex").write_text(secret.hex())
 
 

@@ -162,6 +162,7 @@ key_file = "{name}.key"
 validator = {host.number}
 data_dir = "{name}.data"
 http.listen = "{host.http[0]}:{host.http[1]}"
+http.plaintext = true
 log.json = true
 builder.open = true
 {by_hand.network(2 * size)}

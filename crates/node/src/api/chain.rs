@@ -33,6 +33,9 @@ const BODY_BYTES_MAX: usize = 64 << 20;
 /// The party whose connections have shown the JWT secret.
 const CONSENSUS_CLIENT: Party = Party::Key([0; 32]);
 
+const IN_THE_CLEAR: &str = "a token that crosses the network in the clear can be replayed; call on \
+    loopback, or set `http.tls`, or set `http.plaintext = true` if the network is private";
+
 /// The routes for a consensus client.
 pub(crate) fn routes(api: ChainApi) -> Router {
     let notices = notices::routes(api.state.clone());
@@ -61,6 +64,9 @@ async fn authenticate(
     request: Request,
     next: Next,
 ) -> Result<Response, Problem> {
+    if session.api.is_loopback_only && !caller.connection.peer.ip().to_canonical().is_loopback() {
+        return Err(Problem::new(StatusCode::UNAUTHORIZED, IN_THE_CLEAR));
+    }
     let header = request.headers().get(header::AUTHORIZATION).and_then(|it| it.to_str().ok());
     jwt::check(&session.api.jwt_secret, header.unwrap_or(""), system_time().0 as f64 / 1e6)
         .map_err(|error| Problem::new(StatusCode::UNAUTHORIZED, error))?;

@@ -31,6 +31,8 @@ pub(crate) struct ChainApi {
     /// A gateway that is not a validator has no number.
     pub me: Option<Identity>,
     pub jwt_secret: [u8; 32],
+    /// Whether calls from other hosts are refused, because their tokens would cross the network in the clear.
+    pub is_loopback_only: bool,
     pub state: NodeState,
     pub send_input: InputSender,
     pub gateway: Option<Arc<Gateway>>,

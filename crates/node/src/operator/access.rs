@@ -24,7 +24,8 @@ use crate::error::InvalidSetting;
 pub(super) fn tls(config: &Config) -> Result<Option<TlsAcceptor>, InvalidSetting> {
     const KEY: &str = "http.tls";
     let read = |files: &Tls| {
-        Certificate::read(&files.certificate_file, &files.key_file)
+        files::unexposed(&files.key_file)
+            .and_then(|key| Certificate::read(&files.certificate_file, key))
             .map_err(|error| InvalidSetting::new(KEY, error))
     };
     let Some(files) = &config.http.tls else { return Ok(None) };
@@ -74,7 +75,9 @@ fn read_api_keys(gateway: &Gateway, http: &Http) -> Result<ApiKeys, InvalidSetti
         let wrong = |key, problem: &dyn std::fmt::Display| {
             InvalidSetting::new(&format!("gateway.clients[{index}].{key}"), problem)
         };
-        let key = files::read_secret(&client.key_file).map_err(|it| wrong("key_file", &it))?;
+        let key = files::unexposed(&client.key_file)
+            .and_then(files::read_secret)
+            .map_err(|it| wrong("key_file", &it))?;
         if client.quota_mib_per_hour.is_some_and(|mib| !(0.001..=1e9).contains(&mib)) {
             return Err(wrong("quota_mib_per_hour", &"must be from 0.001 to 1000000000"));
         }
