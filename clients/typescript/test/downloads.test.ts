@@ -50,3 +50,19 @@ test("an answer that is longer, or outgrows its length, sets none aside", () => 
     assert.equal(honest.end.signal.aborted, false);
   }
 });
+
+test("a get and a put wait for as long as a gateway may take, and then give up", async (t) => {
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  const answeredAfter = (seconds: number) => {
+    t.mock.method(globalThis, "fetch", async (_: URL, { signal }: RequestInit) => {
+      t.mock.timers.tick(1000 * seconds);
+      signal!.throwIfAborted();
+      return new Response(null, { status: 503 });
+    });
+    return new Api(new URL("http://127.0.0.1"));
+  };
+  await assert.rejects(answeredAfter(1900).payload(commitment), /status 503/);
+  await assert.rejects(answeredAfter(358).publish(new Uint8Array(1)), /status 503/);
+  await assert.rejects(answeredAfter(3600).payload(commitment), /within the timeout/);
+  await assert.rejects(answeredAfter(200).network(), /within the timeout/);
+});

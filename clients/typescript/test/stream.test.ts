@@ -31,3 +31,12 @@ test("a stream has each slot once and in order, though gateways fail, repeat slo
 test("following ends with an error if every gateway refuses the call", async (t) => {
   await assert.rejects(follow([await gateway(t, () => 401)], "rollup", 0n).next(), /status 401/);
 });
+
+test("a proxy's 404 ends following only at a URL that has given no listing", async (t) => {
+  await assert.rejects(follow([await gateway(t, () => 404)], "rollup", 0n).next(), /does not lead/);
+  let calls = 0;
+  const restarting = await gateway(t, (from) => (++calls === 2 ? 404 : [from]));
+  const slots: bigint[] = [];
+  for await (const { slot } of follow([restarting], "rollup", 7n)) if (slots.push(slot) === 2) break;
+  assert.deepEqual(slots, [7n, 8n]);
+});

@@ -161,6 +161,9 @@ impl Gateways {
                 });
             }
             let Ok((index, answer, progress)) = answers.recv_timeout(patience) else {
+                if let Some(index) = race.end_stalled(patience) {
+                    errors.push(self.all[index].unreachable("its answer has stalled".into()));
+                }
                 let pace = race.review();
                 next = race.next(pace);
                 continue;

@@ -2,6 +2,7 @@
 //!
 //! Invariant: every slot from the first on is given once, and in order.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use larkspur_rollup::namespace::Namespace;
@@ -23,11 +24,20 @@ pub struct Following<'a> {
     /// The index of the gateway that is being asked.
     turn: usize,
     stream: Option<Stream>,
+    /// The indices of the gateways that have given a listing, and whose URLs are therefore right.
+    proven: BTreeSet<usize>,
 }
 
 impl<'a> Following<'a> {
     pub(crate) fn new(gateways: &'a [Gateway], namespace: Namespace, from: u64) -> Self {
-        Self { gateways, namespace, next_slot: from, turn: 0, stream: None }
+        Self {
+            gateways,
+            namespace,
+            next_slot: from,
+            turn: 0,
+            stream: None,
+            proven: BTreeSet::new(),
+        }
     }
 
     /// The next listing, or an error as soon as each gateway has failed once. It may be called again.
@@ -35,7 +45,16 @@ impl<'a> Following<'a> {
         let mut errors = Vec::new();
         for _ in self.gateways {
             match self.read() {
-                Ok(listing) => return Ok(listing),
+                Ok(listing) => {
+                    self.proven.insert(self.turn);
+                    return Ok(listing);
+                }
+                Err(ClientError::Foreign(url)) if self.proven.contains(&self.turn) => {
+                    errors.push(ClientError::Unreachable(
+                        url,
+                        "something else answers in its place".into(),
+                    ));
+                }
                 Err(error) => errors.push(error),
             }
             self.turn = (self.turn + 1) % self.gateways.len();

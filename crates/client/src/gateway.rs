@@ -19,8 +19,10 @@ use crate::error::ClientError;
 use crate::race::Progress;
 use crate::stream::Stream;
 
-/// How long a call may take, which is longer than a gateway takes to give up on a put.
-const TIMEOUT: Duration = Duration::from_secs(180);
+/// How long a short call may take, and how long an answer that has begun may stand still.
+pub(crate) const TIMEOUT: Duration = Duration::from_secs(180);
+/// How long a get or a put waits for its answer. A gateway waits up to half an hour for the chain's finality.
+const ANSWER_TIMEOUT: Duration = Duration::from_mins(33);
 /// The longest answer that is read, but for a proof. No list is as long as the longest payload.
 pub(crate) const ANSWER_BYTES_MAX: usize = Side::MAX.capacity_bytes();
 /// A proof has up to a blob, in base64.
@@ -39,7 +41,7 @@ pub struct Gateway {
     url: String,
     api_key: Option<String>,
     http: reqwest::blocking::Client,
-    /// Gives each read of an answer the whole [`TIMEOUT`].
+    /// Gives each read of an answer the whole [`ANSWER_TIMEOUT`].
     patient: reqwest::blocking::Client,
 }
 
@@ -75,7 +77,7 @@ impl Gateway {
             Ok::<_, ClientError>(http)
         };
         let http = client()?.build().map_err(unusable)?;
-        let patient = client()?.timeout(TIMEOUT).build().map_err(unusable)?;
+        let patient = client()?.timeout(ANSWER_TIMEOUT).build().map_err(unusable)?;
         Ok(Self { http, patient, url, api_key })
     }
 
@@ -120,7 +122,8 @@ impl Gateway {
     }
 
     pub(crate) fn post(&self, path: &str, body: Bytes) -> Result<Bytes, ClientError> {
-        let request = self.http.post(format!("{}{path}", self.url)).timeout(TIMEOUT).body(body);
+        let request =
+            self.http.post(format!("{}{path}", self.url)).timeout(ANSWER_TIMEOUT).body(body);
         let answer = self.send(request.header("content-type", "application/octet-stream"))?;
         self.read(answer, ANSWER_BYTES_MAX)
     }

@@ -7,6 +7,9 @@
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use crate::gateway::TIMEOUT;
 
 /// The bytes that one call has received. The call ends once nobody else has this.
 #[derive(Clone, Default)]
@@ -40,6 +43,10 @@ struct Call {
     progress: Progress,
     /// Its bytes at the last review.
     reviewed: usize,
+    /// Its bytes at the last look for stalls, if its answer had begun.
+    seen: Option<usize>,
+    /// For how long it has stood still at those.
+    idle: Duration,
 }
 
 /// The calls for one answer, by their gateways' indexes.
@@ -66,6 +73,19 @@ impl Race {
     pub fn fail(&mut self, index: usize, progress: &Progress) -> bool {
         let is_it = |call: &Call| Arc::ptr_eq(&call.progress.0, &progress.0);
         self.running.get(&index).is_some_and(is_it) && self.running.remove(&index).is_some()
+    }
+
+    /// Ends a call whose answer has begun and then stood still for too long, and gives its gateway. It comes
+    /// before each review, with the time `waited` since the last.
+    pub fn end_stalled(&mut self, waited: Duration) -> Option<usize> {
+        for call in self.running.values_mut() {
+            let Received { bytes, length } = &*call.progress.0;
+            let bytes = length.get().map(|_| bytes.load(Relaxed));
+            let is_idle = std::mem::replace(&mut call.seen, bytes) == bytes && bytes.is_some();
+            call.idle = if is_idle { call.idle + waited } else { Duration::ZERO };
+        }
+        let (&index, _) = self.running.iter().find(|(_, call)| call.idle >= TIMEOUT)?;
+        self.running.remove(&index).map(|_| index)
     }
 
     /// Of the shortest downloads that have run since the last review, keeps the furthest among those that are at
@@ -131,6 +151,19 @@ mod tests {
             let (_race, [_, honest], _) = raced_with([1000, 1000], length);
             assert!(honest.add(0));
         }
+    }
+
+    #[test]
+    fn only_an_answer_that_has_begun_can_stall() {
+        let mut race = Race::new(0..3);
+        let [_waiting, stalled, moving] = [(); 3].map(|()| race.next(0).unwrap().1);
+        stalled.begin(None);
+        moving.begin(None);
+        let ended = [(); 4].map(|()| {
+            moving.add(1);
+            race.end_stalled(TIMEOUT / 2)
+        });
+        assert_eq!(ended, [None, None, Some(1), None]);
     }
 
     #[test]

@@ -160,3 +160,20 @@ fn a_forged_listing_is_passed_over() {
         vectors["cases"][0]["output"]
     );
 }
+
+#[test]
+fn a_proxys_404_ends_following_only_at_an_unproven_url() {
+    let (calls, namespace) = (AtomicUsize::new(0), "a".parse().unwrap());
+    let restarting = Gateways::new(scripted(move |path| {
+        let slot = path.split_once("from=").unwrap().1;
+        let listing = json!({"first_slot": slot, "slot": slot, "header": null, "commitments": []});
+        match calls.fetch_add(1, Relaxed) {
+            1 => (404, Vec::new()),
+            _ => (200, format!("event: listing\ndata: {listing}\n\n").into()),
+        }
+    }));
+    let slots = restarting.follow(namespace, 7).take(2).map(|listing| listing.unwrap().slot);
+    assert_eq!(Vec::from_iter(slots), [7, 8]);
+    let mistyped = Gateways::new(always(404, "")).follow(namespace, 7).next();
+    assert!(matches!(mistyped, Some(Err(ClientError::Foreign(_)))));
+}

@@ -17,6 +17,8 @@ export async function* follow(
   from: bigint,
   signal?: AbortSignal,
 ): AsyncGenerator<Listing> {
+  // A URL that has given a listing is right, so a proxy's 404 there is an outage.
+  const proven = new Set<Api>();
   while (!signal?.aborted) {
     const refusals: Error[] = [];
     for (const gateway of gateways) {
@@ -24,10 +26,14 @@ export async function* follow(
         for await (const listing of gateway.stream(namespace, from, signal)) {
           if (listing.firstSlot !== from || listing.slot < from) break;
           from = listing.slot + 1n;
+          proven.add(gateway);
           yield listing;
         }
       } catch (error) {
-        if (error instanceof ForeignDenial || (error instanceof HttpError && error.isFinal))
+        if (
+          (error instanceof ForeignDenial && !proven.has(gateway)) ||
+          (error instanceof HttpError && error.isFinal)
+        )
           refusals.push(error);
       }
     }
