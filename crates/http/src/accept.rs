@@ -17,9 +17,10 @@ use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use super::Party;
+use super::gate::{Familiar, Gate};
 use super::ration::{Claim, Ration};
 use super::shares::{Share, Shares};
-use super::turns::Turns;
+use super::turns::{Turns, timed};
 
 /// Connections of strangers on one port.
 const STRANGERS_MAX: usize = 2048;
@@ -31,6 +32,8 @@ const IDENTIFIED_MAX: usize = 16_384;
 const IDENTIFIED_GRACE: Duration = Duration::from_hours(24 * 365);
 /// Connections that the kernel keeps until they are accepted.
 const BACKLOG: i32 = 4096;
+/// The strangers who can come after the gate has shut: those who were queued, and those in a handshake.
+const STRAGGLERS_MAX: usize = 2 * BACKLOG as usize;
 /// How long to wait after the system has refused to accept a connection.
 const ACCEPT_AGAIN_AFTER: Duration = Duration::from_millis(10);
 
@@ -48,6 +51,7 @@ pub struct Connection {
     place: Arc<OnceLock<Option<Claim>>>,
     shares: Arc<Shares>,
     standing: Arc<Mutex<Standing>>,
+    familiar: Arc<Familiar>,
 }
 
 /// In whose time a connection is served.
@@ -68,7 +72,9 @@ impl Connection {
     }
 
     /// Records that `party` is one on which this process depends, so that it never waits for a turn.
+    /// New connections from its address then go ahead of other strangers'.
     pub fn trust(&self, party: Party) {
+        self.familiar.add(self.peer.ip());
         self.admit(party, Standing::Trusted);
     }
 
@@ -132,28 +138,42 @@ pub async fn serve<F: Future + Send + 'static>(
     let listener = tokio::net::TcpListener::from_std(listener)?;
     let port = Arc::new(Port::new(listener.local_addr()?));
     let (mut closing, mut open) = (pin!(closing), JoinSet::new());
+    // To rest would hold up all who are queued. So the gate keeps accepting within its budget, and
+    // this loop rests only for a flood that passes the gate.
+    let (mut gate, mut must_rest) = (Gate::new(&listener), false);
     loop {
         let next = async {
-            port.turns.may_accept().await;
+            if must_rest {
+                port.turns.may_accept().await;
+            }
             poll_fn(|task| port.turns.charge_accepting(|| listener.poll_accept(task))).await
         };
         let accepted = tokio::select! {
             _ = &mut closing => break,
             Some(_) = open.join_next() => continue,
+            () = gate.reopen() => continue,
             accepted = next => accepted,
         };
         let Ok((stream, peer)) = accepted else {
             tokio::time::sleep(ACCEPT_AGAIN_AFTER).await;
             continue;
         };
-        port.turns.charge_accepting(|| {
+        let attend = || {
             // A vote must not wait for the acknowledgement of the verdict just before it.
             _ = stream.set_nodelay(true);
             let Some(place) = port.strangers.seize(Party::at(peer), STRANGER_GRACE) else { return };
             let connection = port.connection(peer);
             let handler = Box::pin(handle(stream, connection.clone()));
             open.spawn(port.clone().attend(place, connection, handler));
-        });
+        };
+        let ((), time) = port.turns.charge_accepting(|| timed(attend));
+        must_rest = if port.familiar.contains(peer.ip()) {
+            !port.turns.accept_express(time)
+        } else if let Some(until) = port.turns.accepting_spent_until() {
+            port.turns.charge_accepting(|| gate.shut(&port.familiar, until)) > STRAGGLERS_MAX
+        } else {
+            false
+        };
     }
     drop(listener);
     while open.join_next().await.is_some() {}
@@ -165,6 +185,7 @@ struct Port {
     strangers: Ration,
     identified: Arc<Ration>,
     turns: Turns,
+    familiar: Arc<Familiar>,
     shares: Arc<Shares>,
 }
 
@@ -189,13 +210,15 @@ impl Port {
             strangers: connections("strangers", STRANGERS_MAX.min(files_max() / 8)),
             identified: Arc::new(connections("known clients", identified_max())),
             turns: Turns::new(),
+            familiar: Arc::default(),
             shares: Arc::new(Shares::new()),
         }
     }
 
     fn connection(&self, peer: SocketAddr) -> Connection {
         let (identified, shares) = (self.identified.clone(), self.shares.clone());
-        Connection { peer, identified, place: Arc::default(), shares, standing: Arc::default() }
+        let (place, standing) = Default::default();
+        Connection { peer, identified, place, shares, standing, familiar: self.familiar.clone() }
     }
 
     /// Runs `handler` until it ends, or until its connection loses its place or its pass.
@@ -236,6 +259,11 @@ impl Port {
         match standing {
             Standing::Stranger => {
                 woken.0.notified().await;
+                if self.familiar.contains(connection.peer.ip()) && self.turns.has_express_time() {
+                    let polled = self.turns.express(poll);
+                    tokio::task::coop::consume_budget().await;
+                    return polled;
+                }
                 self.turns.in_turn(Party::at(connection.peer), poll).await
             }
             Standing::Client(share, mut pass) => {

@@ -15,6 +15,7 @@
 
 mod accept;
 pub mod answers;
+mod gate;
 pub mod http;
 mod party;
 pub mod ration;

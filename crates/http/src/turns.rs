@@ -20,6 +20,9 @@ const SHARE_OF_CORE: u32 = 4;
 /// Accepting and closing their connections may take one part in this many. What that leaves of their
 /// share lets a newcomer show its key during a flood of connections.
 const ACCEPTING_SHARE_OF_CORE: u32 = 6;
+/// Familiar addresses may take one part in this many without waiting for a turn. It comes out of the
+/// strangers' share, since strangers can be at such an address too.
+const EXPRESS_SHARE_OF_CORE: u32 = 16;
 /// For how long an unused share is saved up. It covers the connections that start a slot.
 const SAVED_MAX: Duration = Duration::from_secs(1);
 
@@ -31,6 +34,7 @@ pub(super) struct Turns {
     turn: Mutex<()>,
     all: Budget,
     accepting: Budget,
+    express: Budget,
 }
 
 /// One part in so many of a core.
@@ -41,10 +45,11 @@ struct Budget {
 
 impl Turns {
     pub fn new() -> Self {
-        let [all, accepting] = [SHARE_OF_CORE, ACCEPTING_SHARE_OF_CORE]
-            .map(|one_in| Budget { one_in, paid_off_at: Instant::now().into() });
+        let [all, accepting, express] =
+            [SHARE_OF_CORE, ACCEPTING_SHARE_OF_CORE, EXPRESS_SHARE_OF_CORE]
+                .map(|one_in| Budget { one_in, paid_off_at: Instant::now().into() });
         let lanes = (0..LANES).map(|_| Mutex::new(())).collect();
-        Self { lanes, lane_of: RandomState::new(), turn: Mutex::new(()), all, accepting }
+        Self { lanes, lane_of: RandomState::new(), turn: Mutex::new(()), all, accepting, express }
     }
 
     /// Does `work` in a turn of `party`, and charges its time.
@@ -55,6 +60,29 @@ impl Turns {
         let (result, time) = timed(work);
         self.all.charge(time);
         result
+    }
+
+    /// Whether work for a familiar address may be done without waiting.
+    pub fn has_express_time(&self) -> bool {
+        self.express.spent_until().is_none()
+    }
+
+    /// Does `work` for a familiar address out of turn, and charges its time.
+    pub fn express<T>(&self, work: impl FnOnce() -> T) -> T {
+        let (result, time) = timed(work);
+        self.all.charge(time);
+        self.express.charge(time);
+        result
+    }
+
+    /// Takes the `time` in which a familiar address was accepted from the express share, unless that is spent.
+    pub fn accept_express(&self, time: Duration) -> bool {
+        self.has_express_time().then(|| self.express.charge(time)).is_some()
+    }
+
+    /// When there will be time to accept another connection, if there is none now.
+    pub fn accepting_spent_until(&self) -> Option<Instant> {
+        self.accepting.spent_until()
     }
 
     /// Waits until there is time to accept another connection.
@@ -72,10 +100,14 @@ impl Turns {
 }
 
 impl Budget {
-    async fn wait(&self) {
+    fn spent_until(&self) -> Option<Instant> {
         let paid_off_at = *self.paid_off_at.lock();
-        if paid_off_at > Instant::now() + SAVED_MAX {
-            sleep_until(paid_off_at - SAVED_MAX).await;
+        (paid_off_at > Instant::now() + SAVED_MAX).then(|| paid_off_at - SAVED_MAX)
+    }
+
+    async fn wait(&self) {
+        if let Some(until) = self.spent_until() {
+            sleep_until(until).await;
         }
     }
 

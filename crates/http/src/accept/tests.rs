@@ -128,3 +128,99 @@ async fn a_call_in_progress_passes_its_partys_new_requests() {
     attend(Box::pin(ten_steps), port.connection(address)).await.unwrap();
     assert!((1..=20).contains(&begun.load(Ordering::Relaxed)), "{begun:?}");
 }
+
+/// A port that trusts whoever sends a byte, and takes 10 ms to accept each of the `costly` next connections.
+struct Flooded {
+    address: SocketAddr,
+    costly: Arc<AtomicUsize>,
+    calls: Arc<AtomicUsize>,
+}
+
+impl Flooded {
+    fn start() -> Self {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let (costly, calls) = <(Arc<AtomicUsize>, Arc<AtomicUsize>)>::default();
+        let address = listener.local_addr().unwrap();
+        let port = Self { address, costly: costly.clone(), calls: calls.clone() };
+        let handle = move |mut stream: TcpStream, connection: Connection| {
+            if costly.load(Ordering::Relaxed) > 0 {
+                costly.fetch_sub(1, Ordering::Relaxed);
+                let mut spent = Duration::ZERO;
+                while spent < Duration::from_millis(10) {
+                    spent += timed(|| std::hint::black_box(blake3::hash(&[0; 1 << 16]))).1;
+                }
+            }
+            let calls = calls.clone();
+            async move {
+                if stream.read_u8().await.is_ok() {
+                    connection.trust(party(0));
+                    calls.fetch_add(1, Ordering::Relaxed);
+                }
+            }
+        };
+        larkspur_runtime::tasks::errand(serve(listener, pending::<()>(), handle));
+        port
+    }
+
+    /// Connects from the loopback address that ends in `host`.
+    fn connect(&self, host: u8) -> io::Result<socket2::Socket> {
+        let socket = socket2::Socket::new(socket2::Domain::IPV4, socket2::Type::STREAM, None)?;
+        socket.bind(&SocketAddr::from(([127, 0, 0, host], 0)).into())?;
+        socket.connect_timeout(&self.address.into(), Duration::from_secs(3))?;
+        Ok(socket)
+    }
+
+    /// Connects from `host` until the strangers' time is spent twice over.
+    async fn flood(&self, host: u8) {
+        self.costly.store(50, Ordering::Relaxed);
+        (0..50).for_each(|_| drop(self.connect(host).unwrap()));
+        holds_at_once(|| self.costly.load(Ordering::Relaxed) == 0).await;
+    }
+
+    /// Whether a call from `host` on a new connection is served without any wait.
+    async fn serves(&self, host: u8) -> bool {
+        let before = self.calls.load(Ordering::Relaxed);
+        self.connect(host).unwrap().send(&[1]).unwrap();
+        holds_at_once(|| self.calls.load(Ordering::Relaxed) > before).await
+    }
+}
+
+/// Whether `condition` comes to hold while virtual time stands still, as it does while this task never rests.
+async fn holds_at_once(condition: impl Fn() -> bool) -> bool {
+    for _ in 0..2000 {
+        if condition() {
+            return true;
+        }
+        yield_now().await;
+        std::thread::park_timeout(Duration::from_millis(1));
+    }
+    false
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_trusted_party_passes_a_flood_of_connections() {
+    let port = Flooded::start();
+    assert!(port.serves(3).await);
+    port.flood(2).await;
+    assert!(port.serves(3).await, "a party that was trusted before waits");
+    assert!(port.serves(1).await, "a first call from this host waits");
+}
+
+#[tokio::test(start_paused = true)]
+async fn strangers_stay_out_until_their_time_is_paid_off() {
+    let port = Flooded::start();
+    port.flood(2).await;
+    assert_eq!(port.connect(2).unwrap_err().kind(), io::ErrorKind::TimedOut);
+    sleep(Duration::from_secs(600)).await;
+    assert!(port.serves(2).await);
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "known bug ports-11: BROKEN: a trusted party waits behind strangers at its own address"]
+async fn a_trusted_party_passes_a_flood_from_its_own_address() {
+    let port = Flooded::start();
+    assert!(port.serves(1).await);
+    port.flood(1).await;
+    let is_served = port.serves(1).await;
+    assert!(is_served, "BROKEN: a trusted party waits behind strangers at its own address");
+}
