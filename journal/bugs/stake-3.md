@@ -10,7 +10,7 @@ The rules for polling less, which we had suspected, do not apply where the hones
 **Fix.** For 100 ms after its socket has overflowed, a member whose count by stake is still open sends only what is urgent. Pieces that it must pass on, members' first cells and yeses still go.
 By itself that puts all 257 seats on time on that seed, the last at 2,938 ms. It does not protect the yeses that come with the rush of pieces, so such a member may still need its repeats.
 
-**Cost.** Whoever can overflow such a member's socket also holds up its samples for other nodes, until it has counted.
+**Cost.** Whoever can overflow such a member's socket also holds up its samples for other nodes, until it has counted. That is still open, and `a_member_that_is_kept_overrun_serves_samples` is expected to fail.
 
 **Not changed.** The first yeses to a repeat pause the rest of that repeat, here for 500 ms.
 

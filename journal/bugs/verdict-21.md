@@ -14,6 +14,8 @@ no choice, and can only add to the subscriptions that arrive. The batch counts o
 
 **Test.** `a_member_of_a_small_network_passes_although_one_batch_is_lost`, whose listener now repeats as a node does, and `a_member_whose_uplink_loses_all_its_batches_sends_them_again` on the node itself. A third of the seeded histories of withheld blobs repeat without limit.
 
+`another_node_of_a_small_network_passes_although_one_batch_is_lost` shows what is left, in the model of one node, and is expected to fail: none of 100 passes after the loss, and 99 without it.
+
 **Cost.** At most 348 datagrams of such a member in a slot.
 
 **Found by.** The promise check.

@@ -13,4 +13,7 @@ drew its servers anew, and about 7 in a slot drew none that was honest (derived)
 
 **Cost.** Colluders can draw 300 more cells from each custodian. A slot that does fail leaves tens of nodes without a sample.
 
+**Still open.** Such slots remain. `every_asker_has_an_honest_server_in_every_slot` draws the rings of a day, and is expected to fail. It shows that no honest custodian owes the sample, and plays no slot.
+With exactly 27 honest custodians in every band, no slot of that day failed: it takes a band that has fewer by chance.
+
 **Found by.** The project's own records.

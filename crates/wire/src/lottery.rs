@@ -68,6 +68,35 @@ mod tests {
         }
     }
 
+    /// The same in a day of slots. Only a band with a long run of colluders needs its askers tried.
+    #[test]
+    #[ignore = "known bug verdict-42: BROKEN: no honest custodian owes a sample"]
+    fn every_asker_has_an_honest_server_in_every_slot() {
+        let is_too_far =
+            |lot: u16| (u64::from(lot) * u64::from(CUSTODIANS)) >> u16::BITS >= SAMPLE_SERVERS;
+        for (slot, index) in (0..7200_u32).flat_map(|slot| (0..128).map(move |index| (slot, index)))
+        {
+            let randomness = digest("a test's slot", &[&slot.to_le_bytes()]);
+            let first = CUSTODIANS * u32::from(index);
+            let custodians = Vec::from_iter((first..first + CUSTODIANS).map(Validator));
+            // Bands are dealt anew in each slot, so each custodian is honest with a chance of 35%.
+            let draws = (0..3)
+                .flat_map(|part| digest("a test's deal", &[&randomness, &[index as u8, part]]));
+            let honest_count = draws.take(custodians.len()).filter(|&draw| draw < 90).count();
+            let honest = &seats(&randomness, &custodians)[..honest_count];
+            let is_unserved = |from| honest.iter().all(|seat| is_too_far(seat.wrapping_sub(from)));
+            if honest.iter().any(|seat| is_unserved(seat.wrapping_add(1))) {
+                let starts =
+                    (0..3500).map(|asker| start(&randomness, Validator(asker), band(index)));
+                let count = starts.filter(|&from| is_unserved(from)).count();
+                assert!(
+                    count == 0,
+                    "BROKEN: no honest custodian owes a sample to {count} askers in slot {slot}"
+                );
+            }
+        }
+    }
+
     #[test]
     fn a_place_is_the_number_of_earlier_custodians() {
         let seats = seats(&[1; 32], &(0..64).map(Validator).collect::<Vec<_>>());

@@ -120,3 +120,45 @@ fn an_overrun_member_serves_no_samples_for_a_moment_unless_it_has_counted() {
         assert!(has_served(&net));
     }
 }
+
+#[test]
+#[ignore = "known bug stake-3: BROKEN: an overrun member holds up a sample"]
+fn a_member_that_is_kept_overrun_serves_samples() {
+    let wait = |is_overrun: bool| {
+        let mut net = TestNet::new(population());
+        RICH.for_each(|who| net.start_node(who, |_| true));
+        net.start_builder();
+        // The member can neither count nor hold the blob, either of which would end its wait.
+        net.loses = Box::new(|sent| {
+            matches!(
+                sent.message(),
+                Some(Message::Yes { .. } | Message::Fetch { .. } | Message::Want { .. })
+            )
+        });
+        let (population, info) = (net.population.clone(), net.population.chain.slot(0));
+        let is_member = |who: &Who| info.in_committee(population.identity(*who).validator);
+        let member = { RICH }.find(is_member).unwrap();
+        let asker = { CHEAP }.find(|who| !is_member(who)).unwrap();
+        net.publish(0, blob(0));
+        net.run_for(ms(900));
+
+        let position = net.hosts[member].disk.bands[&(0, Axis::Column)].lines[0].id().position(0);
+        net.sent.clear();
+        let asked_at = net.now;
+        for step in 0..40 {
+            if is_overrun {
+                net.give(member, Input::Overrun);
+            }
+            if step == 0 {
+                net.say(asker, member, Message::Ask { slot: 0, position, count: 1 });
+            }
+            net.run_for(ms(50));
+        }
+        let mut own = net.sent.iter().filter(|sent| sent.from == member);
+        let served = own.find(|sent| matches!(sent.message(), Some(Message::Cells(_))));
+        served.map_or(net.now, |sent| sent.at).since(asked_at)
+    };
+    let [control, overrun] = [false, true].map(wait);
+    assert!(control < READS_AFTER_OVERRUN, "the control waits {control:?}");
+    assert!(overrun < ms(500), "BROKEN: an overrun member holds up a sample for {overrun:?}");
+}

@@ -78,6 +78,21 @@ fn a_member_of_a_small_network_passes_although_one_batch_is_lost() {
     assert!(lost + 5 >= control, "{lost} of 100 passed after a lost batch, and {control} without");
 }
 
+/// Such a node's first batch goes at 475 ms.
+#[test]
+#[ignore = "known bug verdict-21: BROKEN: one lost batch costs the slot"]
+fn another_node_of_a_small_network_passes_although_one_batch_is_lost() {
+    let [lost, control] = [470.0, 525.0].map(|from| {
+        let link = Link { up: vec![Trouble::Cut(from..from + 20.0)], ..Link::SOUND };
+        passes_in_100(&World { link, view: 0.75, ..published(Class::Other, 272) }, None)
+    });
+    assert!(control >= 50, "the control passed {control} times");
+    assert!(
+        lost + 5 >= control,
+        "BROKEN: one lost batch costs the slot: {lost} pass, for {control}"
+    );
+}
+
 /// A withheld blob has at least 13.5% deniers, so in principle a member could bear nearly as many false ones.
 #[test]
 #[ignore = "it only prints figures"]
