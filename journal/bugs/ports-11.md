@@ -15,6 +15,7 @@ While the strangers' time is spent, a socket filter drops their SYNs, and the lo
 `a_trusted_party_passes_a_flood_of_connections` tests it. The cost is that a burst of honest connections beyond the budget waits for TCP's retry, a second or more.
 
 **Still open.** A rollup's new connection still waits for seconds, and so does a remote consensus client's first after a start. So does any that shares its address with the flood, as behind a proxy: nothing tells them apart before they are read.
+That flood also took 0.5 of a core before the second fix and 0.6 after, on a busy machine, where a quarter is promised. The cause was not found. The first script measured 0.31.
 A port of the chain's own would end that for the consensus client. The marked test is `a_trusted_party_passes_a_flood_from_its_own_address`.
 
 **Found by.** A tester, on real processes.
