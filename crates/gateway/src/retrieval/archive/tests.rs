@@ -3,11 +3,13 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use futures_util::stream::BoxStream;
+use larkspur_objects::store::Failure;
 use larkspur_wire::SLOT;
 use object_store::memory::InMemory;
 use proptest::prelude::*;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
+use super::objects::checksum;
 use super::*;
 
 const SEGMENT_BYTES: usize = 512 << 10;

@@ -7,7 +7,8 @@ use futures_util::future::join_all;
 use larkspur_objects::lane::REQUESTS_MAX;
 use tokio::time::{Instant, sleep};
 
-use crate::retrieval::archive::{Archive, checksum};
+use crate::retrieval::archive::Archive;
+use crate::retrieval::archive::objects::checksum;
 
 /// The longest object of a sample, which is as long as the longest segment.
 const PART_BYTES: usize = 512 << 10;
