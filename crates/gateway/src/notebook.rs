@@ -13,6 +13,7 @@
 //! | `puts/TICKET` | none: it has the payload of a durable put that has not ended |
 //! | `shares/TICKET` | none: a further client has put that payload |
 //! | `outcomes/SLOT` | how a durable put has ended |
+//! | `outcomes-copied` | nothing of use: the archive's outcomes have been copied here |
 //! | `probe` | nothing of use: it is written in each slot, to find out whether that works |
 //!
 //! Invariants:

@@ -3,6 +3,7 @@
 //! An outcome that the archive has lost or damaged is written again from the notebook.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,6 +21,8 @@ use crate::retrieval::ledger::Ledger;
 
 /// The notebook's folder. Each file is named for the slot that has its puts, or in which they failed.
 const FOLDER: &str = "outcomes";
+/// The note which says that the archive's outcomes have been copied to that folder.
+const COPIED: &str = "outcomes-copied";
 /// How long the notes stay, if each slot has some.
 const KEPT_FOR: Duration = Duration::from_hours(7 * 24);
 /// How many outcomes are checked at once.
@@ -51,14 +54,39 @@ impl Outcomes {
     ) -> Result<Outcome, PutRefusal> {
         self.ledger.check_identity().await.map_err(|_| PutRefusal::NoArchive)?;
         let outcome = self.ledger.archive.put_outcome(id, first_slot, outcome).await?;
-        let slot = match &outcome {
+        self.note(id, &outcome).await.map(|()| outcome)
+    }
+
+    async fn note(&self, id: PutId, outcome: &Outcome) -> Result<(), PutRefusal> {
+        let slot = match outcome {
             Outcome::Published(place, _) => place.slot,
             Outcome::Failed(_) => self.ledger.latest_decided().unwrap_or(0),
         };
         let (kind, content) = outcome.encode(id);
         let line = format!("\n{id} {} {kind}", hex::encode(content));
-        self.ledger.notebook.append(file(slot), line).saved().await?;
-        Ok(outcome)
+        Ok(self.ledger.notebook.append(file(slot), line).saved().await?)
+    }
+
+    /// Notes the last week's published puts that only the archive has, unless that has been done. They
+    /// are of a version that made no notes, or of a `data_dir` that was lost.
+    async fn copy_from_archive(&self) -> Result<(), PutRefusal> {
+        let Ledger { notebook, archive, state, .. } = &*self.ledger;
+        let now = state.wait_for(|snapshot| Some(snapshot.decisions.latest()?.info.start)).await;
+        if !notebook.has_files() || !notebook.read(COPIED.into()).await?.is_empty() {
+            return Ok(());
+        }
+        self.ledger.check_identity().await?;
+        let mut ids = pin!(archive.published_puts());
+        while let Some(id) = ids.try_next().await? {
+            if let Some(ref outcome @ Outcome::Published(ref place, start)) =
+                self.stored(id).await?
+                && now.since(start) < KEPT_FOR
+                && !self.noted(place.slot).await?.contains_key(&id)
+            {
+                self.note(id, outcome).await?;
+            }
+        }
+        Ok(notebook.replace(COPIED.into(), "yes".into()).saved().await?)
     }
 
     /// The outcome of `id`, if the archive has it whole.
@@ -124,8 +152,13 @@ impl Outcomes {
             self.is_whole.send_modify(|is_whole| *is_whole = true);
         };
         let timing = self.ledger.timing();
+        let copy = async {
+            while self.copy_from_archive().await.is_err() {
+                sleep(timing.slot()).await;
+            }
+        };
         let last_hour = self.go_round(timing.slots_in(timing.custody()));
-        tokio::join!(biased; rest, last_hour, self.go_round(usize::MAX));
+        tokio::join!(biased; rest, copy, last_hour, self.go_round(usize::MAX));
     }
 
     /// Checks the first of the `unchecked` slots, and tells how many repairs it needed. One whose

@@ -8,6 +8,7 @@
 //! | `puts/offered/KEY` | the last slot for which the gateway with that key has made an offer |
 
 use bytes::Bytes;
+use futures_util::Stream;
 use larkspur_rollup::commitment::{Commitment, Place};
 use larkspur_rollup::namespace::PutId;
 use larkspur_wire::{Cursor, Malformed, PublicKey, Time};
@@ -88,10 +89,15 @@ impl Archive {
         }
     }
 
+    /// Every durable put that has been published, in any order.
+    pub(crate) fn published_puts(&self) -> impl Stream<Item = Result<PutId>> {
+        self.list("puts/published", id_in)
+    }
+
     /// Gives a published put its receipt back, if the object `name` with this `content` is its outcome.
     /// A copy of a live archive may have only the outcome. The checks then mend the payload or report it.
     pub(super) async fn keep_receipt_of(&self, name: &str, content: &[u8]) -> Result<()> {
-        let id = name.strip_prefix("puts/published/").and_then(|name| PutId::parse(name.get(3..)?));
+        let id = name.strip_prefix("puts/published/").and_then(id_in);
         let (Some(id), Some(Outcome::Published(place, _))) =
             (id, Outcome::decode("published", content))
         else {
@@ -155,4 +161,9 @@ impl Archive {
 
 fn name(kind: &str, id: PutId) -> String {
     format!("puts/{kind}/{:02x}/{id}", id.digest.0[0])
+}
+
+/// The put that an object is of, by its `name` within the folder of its kind.
+fn id_in(name: &str) -> Option<PutId> {
+    PutId::parse(name.split_once('/')?.1)
 }

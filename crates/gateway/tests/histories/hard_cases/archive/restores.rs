@@ -155,3 +155,23 @@ async fn a_repair_that_was_cut_short_denies_no_outcome() {
     shelf.disk.lock().objects = backup;
     assert_eq!(world.start(&shelf, USUAL).status(&batch()).await, published);
 }
+
+#[tokio::test(start_paused = true)]
+async fn outcomes_from_before_an_upgrade_outlast_a_restore() {
+    let (world, shelf, files) = world_and_files().await;
+    let running = world.start(&shelf, USUAL);
+    sleep(SLOT).await;
+    let backup = shelf.disk.lock().objects.clone();
+    running.queue(&batch()).await;
+    sleep(3 * SLOT).await;
+    let published = running.status(&batch()).await;
+    drop(running);
+    files.restore(
+        files.copy().into_iter().filter(|(name, _)| !name.starts_with("outcomes")).collect(),
+    );
+    let upgraded = world.start(&shelf, USUAL);
+    sleep(2 * SLOT).await;
+    drop(upgraded);
+    shelf.disk.lock().objects = backup;
+    assert_eq!(world.start(&shelf, USUAL).status(&batch()).await, published);
+}
