@@ -13,9 +13,19 @@ use crate::operator::files::parse_secret;
 const IN_THE_CLEAR: &str = "has a URL whose password would leave this host in the clear; begin it \
     with https://, or set `http.plaintext = true` if the network is private";
 
-/// Refuses a URL whose password anybody on the path could read, unless the operator has allowed that.
+/// Refuses a node's URL that is mistyped, and any whose password anybody on the path could read, unless
+/// the operator has allowed that.
 pub(super) fn check_urls(config: &Config) -> Result<(), InvalidSetting> {
     let Config { gateway, archive, http, .. } = config;
+    let is_http = |url: Url| matches!(url.scheme(), "http" | "https");
+    if !gateway
+        .nodes
+        .iter()
+        .all(|url| !url.expose().ends_with(' ') && parse_url(url).is_some_and(is_http))
+    {
+        let problem = "expected HOST:PORT, or URLs that start with http:// or https://";
+        return Err(InvalidSetting::new("gateway.nodes", problem));
+    }
     let nodes = gateway.nodes.iter().map(|url| ("gateway.nodes", url));
     let sources = archive.sources.iter().map(|url| ("archive.sources", url));
     let ethereum = gateway.nitro.iter().map(|nitro| ("gateway.nitro.ethereum", &nitro.ethereum));
@@ -25,9 +35,13 @@ pub(super) fn check_urls(config: &Config) -> Result<(), InvalidSetting> {
     }
 }
 
-fn is_in_the_clear(url: &SecretUrl) -> bool {
+fn parse_url(url: &SecretUrl) -> Option<Url> {
     let scheme = if url.expose().contains("://") { "" } else { "http://" };
-    Url::parse(&format!("{scheme}{}", url.expose())).is_ok_and(|url| {
+    Url::parse(&format!("{scheme}{}", url.expose())).ok()
+}
+
+fn is_in_the_clear(url: &SecretUrl) -> bool {
+    parse_url(url).is_some_and(|url| {
         let host = url.host_str().unwrap_or_default();
         let ip = host.trim_matches(['[', ']']).parse::<IpAddr>();
         let is_local = host == "localhost" || ip.is_ok_and(|ip| ip.to_canonical().is_loopback());
@@ -78,6 +92,14 @@ mod tests {
             for url in ["https://a:b@host", "http://host", "http://a:b@[::1]:1", "a:b@localhost"] {
                 parse(&setting.replace("URL", url)).unwrap();
             }
+        }
+    }
+
+    #[test]
+    fn a_mistyped_url_is_refused() {
+        for url in ["htps://a:SECRET@host", "http://host:1 ", " host:1", "host:port"] {
+            let error = parse(&format!("gateway.nodes = ['{url}']")).expect_err(url);
+            assert!(error.contains("gateway.nodes") && !error.contains("SECRET"), "{error}");
         }
     }
 
