@@ -207,3 +207,21 @@ async fn an_archive_that_a_newcomer_has_renamed_stays_in_use() {
     shelf.disk.lock().objects = shared.disk.lock().objects.clone();
     assert_eq!(world.start(&shelf, USUAL).confirms_and_denies().await, [true; 2]);
 }
+
+#[tokio::test(start_paused = true)]
+#[ignore = "known bug archive-34: BROKEN: it disowns its backup"]
+async fn a_backup_from_before_identities_is_taken_after_a_newcomer() {
+    for is_control in [true, false] {
+        let (world, shelf, running) = in_use(true).await;
+        drop(running);
+        shelf.remove_all("identit");
+        if !is_control {
+            let shared = Shelf::with_data_dir();
+            shared.disk.lock().objects = shelf.disk.lock().objects.clone();
+            world.start(&shared, USUAL).put(&batch()).await;
+            shelf.disk.lock().objects = shared.disk.lock().objects.clone();
+        }
+        let works = world.start(&shelf, USUAL).confirms_and_denies().await;
+        demand(is_control, works == [true; 2], "it disowns its backup");
+    }
+}
