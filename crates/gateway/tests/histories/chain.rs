@@ -13,8 +13,8 @@ use larkspur_http::Party;
 use larkspur_protocol::Retrieved;
 use larkspur_rollup::bundle::{Digest, Payload, pack};
 use larkspur_wire::{
-    BAND_CUSTODIANS, Certificate, Decision, Header, Keys, NOTICE, Network, SLOT, SecretKey,
-    SlotBuilder, SlotInfo, Time,
+    BAND_CUSTODIANS, Certificate, Decision, Header, Keys, Network, SLOT, SecretKey, SlotBuilder,
+    SlotInfo, Time,
 };
 use tokio::time::{Instant, sleep};
 
@@ -31,7 +31,7 @@ pub const NETWORK: Network = Network {
 };
 
 pub struct Chain {
-    network: Network,
+    pub network: Network,
     genesis: Instant,
     pub bug: Option<Bug>,
     truth: Mutex<Truth>,
@@ -112,7 +112,9 @@ impl Chain {
         let slot = truth.slots.last().map_or(0, |last| last.slot + 1) + skipped;
         truth.announced_builder = truth.builder;
         let builder = SlotBuilder { key: builder_key(truth.builder).public(), ..testing::BUILDER };
-        let info = SlotInfo { builder, ..testing::slot(slot, self.now() + NOTICE) };
+        let timing = self.network.timing;
+        let info =
+            SlotInfo { builder, timing, ..testing::slot(slot, self.now() + timing.notice()) };
         truth.slots.push(Arc::new(info));
     }
 

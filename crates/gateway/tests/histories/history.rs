@@ -12,7 +12,7 @@ use bytes::Bytes;
 use larkspur_http::Party;
 use larkspur_rollup::bundle::{Digest, Payload};
 use larkspur_rollup::commitment::{Commitment, Place};
-use larkspur_wire::{Certificate, Decision, HeaderId, RETENTION, SLOT};
+use larkspur_wire::{Certificate, Decision, HeaderId, Network, RETENTION, SLOT, Timing};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
@@ -116,6 +116,14 @@ impl History {
         Self { further: None, ..self }
     }
 
+    /// The same history with slots of `slot_s`, a third of which is the deadline and the rest the notice.
+    pub fn with_slots_of(self, slot_s: u64) -> Self {
+        let third_ms = 1000 * slot_s / 3;
+        let timing =
+            Timing::new(3 * third_ms, third_ms, Some(2 * third_ms), RETENTION.as_secs()).unwrap();
+        Self { chain: Chain::of(Network { timing, ..NETWORK }, self.chain.bug), ..self }
+    }
+
     /// The same history, with clients that say how far the chain had decided.
     pub fn with_finality(self) -> Self {
         self.chain.truth().tells_finality = true;
@@ -135,7 +143,7 @@ impl History {
                 self.run_slot(true).await;
             }
             self.restore_order();
-            for _ in 0..5 {
+            for _ in 0..5.max(60 / self.chain.network.timing.slot().as_secs()) {
                 self.run_slot(false).await;
             }
             self.chain.truth().custody.clear();
@@ -174,7 +182,7 @@ impl History {
             }
             self.adopt_archives();
             self.chase();
-            sleep(SLOT / 24).await;
+            sleep(self.chain.network.timing.slot() / 24).await;
         }
     }
 

@@ -180,6 +180,17 @@ fn no_history_with_failing_notes_and_changing_sources_breaks_a_promise() {
 }
 
 #[test]
+fn no_history_with_other_slot_lengths_breaks_a_promise() {
+    for slot_s in [3, 6, 30, 60] {
+        let history =
+            move |seed| History::new(seed, None).with_slots_of(slot_s).with_operations(seed);
+        let Outcome { counts, broken, .. } = run_each(seeds().take(16), history);
+        assert!(broken.is_empty(), "{slot_s} s: {broken:#?}");
+        assert!(counts["puts confirmed"] > 0 && counts["right 404s"] > 0, "{slot_s} s");
+    }
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     let [first, second] = [(); 2].map(|()| run_all(0..100, None));
     assert_eq!((first.counts, first.fingerprint), (second.counts, second.fingerprint));

@@ -10,14 +10,14 @@ use larkspur_chain_view::state::NodeState;
 use larkspur_http::Party;
 use larkspur_protocol::Input;
 use larkspur_runtime::Observer;
-use larkspur_wire::{Decision, NOTICE, RETENTION, Time};
+use larkspur_wire::{Decision, RETENTION, Time};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
-use super::chain::{Chain, NETWORK};
+use super::chain::Chain;
 use super::disk::Disk;
 use super::reporters::{self, Reporter};
 use crate::Gateway;
@@ -90,13 +90,14 @@ impl Process {
             let ahead_s = if has_bad_clock { own.lock().unwrap().clock_ahead_s } else { 0 };
             Time(world.now().0.saturating_add_signed(ahead_s * 1_000_000))
         });
-        let archive = Archive::new(disk, NETWORK).with_seed(chain.now().0 << 8);
-        let ledger = Ledger::new(archive, NodeState::default(), chain.clone(), VOLUME_SLOTS);
+        let (network, timing) = (chain.network, chain.network.timing);
+        let archive = Archive::new(disk, network).with_seed(chain.now().0 << 8);
+        let ledger = Ledger::new(archive, NodeState::new(timing), chain.clone(), VOLUME_SLOTS);
         let ledger = ledger.with_notebook(host.notebook.reopened());
         let sources = host.source.into_iter().map(|source| Box::new(source) as _).collect();
         let ledger = ledger.with_sources(Sources::of(sources), 0);
-        let patience = Duration::from_secs(64);
-        let gateway = Gateway::new(NETWORK, ledger, chain.clone(), clock, everything, patience);
+        let patience = Duration::from_secs(64).max(3 * timing.slot());
+        let gateway = Gateway::new(network, ledger, chain.clone(), clock, everything, patience);
         let (gateway, mut tasks) = (Arc::new(gateway), JoinSet::new());
         let skipped_share = StdRng::seed_from_u64(chain.now().0).random();
         tasks.spawn(gateway.keeper.clone().run_from(skipped_share));
@@ -104,7 +105,7 @@ impl Process {
         let mut draws = host.reporters_seed.map(|seed| StdRng::seed_from_u64(seed ^ chain.now().0));
         let world = chain.clone();
         tasks.spawn(gateway.ledger.state.survey.clone().serve(move || {
-            let hosts = draws.as_mut().map(|rng| reporters::draw(rng, !has_bad_clock));
+            let hosts = draws.as_mut().map(|rng| reporters::draw(rng, timing, !has_bad_clock));
             reporters::ask(world.clone(), hosts.unwrap_or(vec![Reporter::default()]))
         }));
         let told = Arc::<Mutex<_>>::default();
@@ -151,8 +152,8 @@ async fn client(
         let (faults, now) = (*faults.lock().unwrap(), chain.now());
         let [announced_by, decided_by] = faults.lag_s.map(|it| now - Duration::from_secs(it));
         let next = chain.truth().slots.get(announced).cloned();
-        if let Some(info) =
-            next.filter(|info| !faults.is_silent && info.start - NOTICE <= announced_by)
+        if let Some(info) = next
+            .filter(|info| !faults.is_silent && info.start - info.timing.notice() <= announced_by)
         {
             state.input(now, &Input::Slot(info));
             announced += 1;

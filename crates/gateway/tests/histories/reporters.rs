@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use larkspur_chain_view::progress::{Progress, furthest};
 use larkspur_chain_view::snapshot::client_lag_max;
-use larkspur_wire::{NOTICE, SLOT};
+use larkspur_wire::{SLOT, Timing};
 use rand::RngExt;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -32,7 +32,8 @@ impl Reporter {
         let heard_by = chain.now() - self.lag;
         let progress = {
             let truth = chain.truth();
-            let begun_by = heard_by + NOTICE - client_lag_max(<_>::default());
+            let timing = chain.network.timing;
+            let begun_by = heard_by + timing.notice() - client_lag_max(timing);
             let begun = truth.slots.iter().rfind(|info| info.start <= begun_by)?.slot + self.ahead;
             let decided_by = heard_by - self.decisions_lag;
             let decided = truth.decisions.iter().rfind(|(_, at)| *at <= decided_by);
@@ -55,11 +56,12 @@ pub async fn ask(chain: Arc<Chain>, reporters: Vec<Reporter>) -> Option<Progress
 /// The hosts of one round. An honest one, which is slow and as late as it may be, is up as a rule.
 /// Others are behind and quick, or ahead, or hang. Where the gateway's `clock_is_right`, those that
 /// are behind may be the only ones to answer, though they then know of no decision.
-pub fn draw(rng: &mut StdRng, clock_is_right: bool) -> Vec<Reporter> {
+pub fn draw(rng: &mut StdRng, timing: Timing, clock_is_right: bool) -> Vec<Reporter> {
     let mut seconds = |choices: &[f64]| Duration::from_secs_f64(*choices.choose(rng).unwrap());
+    let scale = timing.slot().div_duration_f64(SLOT);
     let honest = Reporter {
-        lag: seconds(&[0.0, 3.9]),
-        decisions_lag: seconds(&[0.0, 8.0]),
+        lag: seconds(&[0.0, client_lag_max(timing).as_secs_f64() - 0.1]),
+        decisions_lag: seconds(&[0.0, 8.0 * scale]),
         delay: seconds(&[0.02, 0.1, 2.9]),
         ahead: 0,
     };

@@ -121,7 +121,7 @@ impl History {
             self.run_slot(false).await;
         }
         self.chain.truth().custody.clear();
-        sleep(RETENTION + 2 * SLOT).await;
+        sleep(RETENTION + 2 * self.chain.network.timing.slot()).await;
         self.restore_order();
         self.run_slot(false).await;
     }
