@@ -8,10 +8,10 @@
 
 **Fix.** The price is held, on disk too, until the ledger shows what became of the offer. A repeat shares the hold, so it gets no 429. See [puts-9](puts-9.md).
 
-**Not covered.** A payload that is larger than a whole quota still passes on a full one, and leaves a debt.
+A payload that was longer than a whole quota passed on a full one, and left a debt. It now gets 413, since no wait would help. A repeat of an archived one stays free.
 
-**Test.** `a_put_that_fails_and_is_published_is_charged_once`, `a_put_that_fails_and_is_not_published_is_free`, `late_decisions_do_not_overdraw_a_quota` and `a_put_that_a_restart_cut_short_is_charged_if_it_is_published`.
+**Test.** `a_payload_longer_than_its_quota_is_refused`, `a_put_that_fails_and_is_published_is_charged_once`, `a_put_that_fails_and_is_not_published_is_free`, `late_decisions_do_not_overdraw_a_quota` and `a_put_that_a_restart_cut_short_is_charged_if_it_is_published`.
 
-**Cost.** As in puts-9.
+**Cost.** As in puts-9. A key's quota must cover its longest payload.
 
 **Found by.** Reading.

@@ -55,7 +55,10 @@ pub enum Answer {
     TooLarge,
     /// The builder has queued it, but says that the chain's own payloads have lately left no room for it.
     NeverFits,
-    /// The builder cannot be reached, is not who the chain says, or does not know this gateway.
+    /// The builder cannot be reached, is not who the chain says, or does not know this gateway. It has
+    /// been sent no byte of the payload.
+    Unsent,
+    /// The upload has got no answer, so the builder may have the payload.
     None,
 }
 
@@ -248,10 +251,12 @@ impl Builders for OfferPorts {
             }
             Ok::<_, reqwest::Error>(status)
         };
+        let mut unanswered = Answer::Unsent;
         let exchange = async {
             match send(Bytes::new(), RENEWAL_TIMEOUT).await? {
                 (StatusCode::NOT_FOUND, _) => {
                     let mut turn = uplink.turn(client, payload.bytes.len()).await;
+                    unanswered = Answer::None;
                     let status =
                         send(payload.bytes.clone(), UPLOAD_SLOTS_MAX * info.timing.slot()).await;
                     turn.is_answered = status.is_ok();
@@ -273,7 +278,7 @@ impl Builders for OfferPorts {
             Err(_) => "it is too slow".into(),
         };
         self.note_failure(&format!("the builder at {builder} takes no offers: {why}"));
-        Answer::None
+        unanswered
     }
 
     fn key(&self) -> PublicKey {

@@ -76,6 +76,8 @@ impl Gateway {
         timeout(slot_wait, is_told).await.map_err(|_| PutRefusal::NoSlot)?;
         let (mut trail, mut listings) = Box::pin(self.look_back(terms, payload)).await;
         let (mut is_newcomer, mut misfits) = (ticket.is_none(), 0);
+        // Whether any builder may have the payload. A durable put needs its trail in any case.
+        let mut is_sent = trail.is_some() || ticket.is_some();
         loop {
             if let Some(place) = self.confirm_listed(terms, payload, &mut listings).await? {
                 return Ok(place);
@@ -119,8 +121,16 @@ impl Gateway {
                 Box::pin(self.note_offers_for(&info)).await;
                 let answer = tokio::select! {
                     biased;
-                    answer = self.offer(&info, terms, payload, after) => answer?,
-                    () = self.builder_changes(&info) => Answer::None,
+                    answer = self.offer(&info, terms, payload, after) => answer,
+                    () = self.builder_changes(&info) => Ok(Answer::None),
+                };
+                let (Ok(last) | Err(last)) = answer;
+                is_sent |= last != Answer::Unsent;
+                let Ok(answer) = answer else {
+                    if !is_sent {
+                        self.trails.forget(id);
+                    }
+                    return Err(PutRefusal::NoBuilder);
                 };
                 let refusal = match answer {
                     Answer::Full => Some(PutRefusal::Overloaded),
@@ -128,7 +138,11 @@ impl Gateway {
                     Answer::TooLarge if payload.bytes.len() > self.payload_bytes_max() / 8 => {
                         Some(PutRefusal::TooLargeForNow)
                     }
-                    Answer::TooLarge | Answer::NeverFits | Answer::Queued | Answer::None => None,
+                    Answer::TooLarge
+                    | Answer::NeverFits
+                    | Answer::Queued
+                    | Answer::Unsent
+                    | Answer::None => None,
                 };
                 // Only a newcomer is turned away, so that one builder cannot end the puts that wait.
                 if let Some(refusal) = refusal.filter(|_| is_newcomer) {
@@ -245,14 +259,15 @@ impl Gateway {
         }
     }
 
-    /// Offers `payload` to the builder of a slot, until that answers or the slot starts.
+    /// Offers `payload` to the builder of a slot, until that answers or the slot starts. If builders are
+    /// out of reach, the error says whether this one may have it.
     async fn offer(
         &self,
         info: &SlotInfo,
         Terms { client, ticket, give_up, .. }: Terms<'_>,
         payload: &Payload,
         after: Option<Digest>,
-    ) -> Result<Answer, PutRefusal> {
+    ) -> Result<Answer, Answer> {
         let give_up = (self.clock)() + (give_up - Instant::now());
         // This slot and the next are then the last that the client will wait for.
         let is_urgent = info.deadline() + 2 * self.network.timing.slot() > give_up;
@@ -263,18 +278,20 @@ impl Gateway {
         };
         let ticket = ticket.map(|ticket| ticket.serial);
         let standing = Standing { is_urgent, last_large, after, ticket };
+        let (mut unanswered, pause) = (Answer::Unsent, offer_again_after(self.network.timing));
         loop {
             match self.builders.offer(info, client, payload, standing).await {
-                Answer::None if self.builders.are_out_of_reach() => {
-                    return Err(PutRefusal::NoBuilder);
-                }
-                Answer::None
-                    if (self.clock)() + offer_again_after(self.network.timing) < info.start =>
-                {
-                    sleep(offer_again_after(self.network.timing)).await;
-                }
+                Answer::Unsent => {}
+                Answer::None => unanswered = Answer::None,
                 answer => return Ok(answer),
             }
+            if self.builders.are_out_of_reach() {
+                return Err(unanswered);
+            }
+            if (self.clock)() + pause >= info.start {
+                return Ok(unanswered);
+            }
+            sleep(pause).await;
         }
     }
 

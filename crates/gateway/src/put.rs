@@ -32,12 +32,12 @@ impl Gateway {
     pub fn would_take(&self, client: &Client, bytes: usize) -> Result<(), PutRefusal> {
         // A repeat is free, and before the upload only its length can tell that it may be one.
         if let Some(quota) = &client.quota
-            && let Err(wait) = quota.check(quota.charge(bytes))
+            && let Err(refusal) = quota.would_cover(bytes)
             && !quota.has_hold_of_length(bytes)
             && self.sees_up_to(self.ledger.latest_decided())
             && !self.keeper.has_recent_listing_of_length(bytes, REPEATS_WITHIN)
         {
-            return Err(PutRefusal::QuotaSpent(wait));
+            return Err(refusal);
         }
         if self.ledger.archive.is_down() {
             return Err(PutRefusal::NoArchive);

@@ -17,6 +17,7 @@ use tokio::sync::OnceCell;
 use tokio::time::Instant;
 
 pub(crate) use self::bill::{Account, Bill, Fate};
+use crate::refusal::{PutRefusal, RETRY_AFTER};
 
 /// What the archive spends on a put besides its bytes: a disk block for its receipt, and one for its slot's number.
 const CHARGE_BYTES_MIN: u64 = 8 << 10;
@@ -107,13 +108,21 @@ impl Quota {
     }
 
     /// The bytes that a put of `length` counts as. A short one costs the archive far more than its length.
-    pub(super) fn charge(&self, length: usize) -> usize {
+    fn charge(&self, length: usize) -> usize {
         length.max(CHARGE_BYTES_MIN.min(self.bytes / SMALL_PUTS_MIN) as usize)
     }
 
-    /// Tells whether `bytes` could be spent now, or else how long until they can.
-    pub fn check(&self, bytes: usize) -> Result<(), Duration> {
-        self.covers(&self.bucket.lock(), self.time_to_earn(bytes))
+    /// Tells whether `bytes` could be spent now, or else how long until they can if all holds are charged.
+    #[cfg(test)]
+    pub(crate) fn check(&self, bytes: usize) -> Result<(), Duration> {
+        let bucket = self.bucket.lock();
+        let wait = self.wait_for(&bucket, bucket.held + self.time_to_earn(bytes).min(self.period));
+        if wait.is_zero() { Ok(()) } else { Err(wait) }
+    }
+
+    /// Tells whether it would cover a new payload of `length` now.
+    pub(super) fn would_cover(&self, length: usize) -> Result<(), PutRefusal> {
+        self.price_if_covered(&self.bucket.lock(), length).map(drop)
     }
 
     /// Whether a payload of `length` is held or paid for, so that a put of that length may be a repeat.
@@ -121,11 +130,29 @@ impl Quota {
         self.bucket.lock().holds.values().any(|hold| hold.length == length)
     }
 
-    /// A payload that is larger than the whole quota needs a full bucket, and leaves a debt.
-    fn covers(&self, bucket: &Bucket, price: Duration) -> Result<(), Duration> {
-        let debt = bucket.full_at - Instant::now() + bucket.held;
-        let wait = (debt + price.min(self.period)).saturating_sub(self.period);
-        if wait.is_zero() { Ok(()) } else { Err(wait) }
+    /// The price of a new payload of `length`, if the quota covers it beside all that is held.
+    ///
+    /// Any hold may end with no charge. So a refusal counts on none for longer than a short wait, and
+    /// calls the quota spent only if it would be so without the holds of failed puts.
+    fn price_if_covered(&self, bucket: &Bucket, length: usize) -> Result<Duration, PutRefusal> {
+        if length as u64 > self.bytes {
+            return Err(PutRefusal::OverQuota(self.bytes));
+        }
+        let price = self.time_to_earn(self.charge(length));
+        let longest = self.wait_for(bucket, bucket.held + price);
+        if longest.is_zero() {
+            return Ok(price);
+        }
+        let in_progress = bucket.holds.values().filter(|hold| hold.puts > 0).map(Hold::held);
+        if self.wait_for(bucket, in_progress.sum::<Duration>() + price).is_zero() {
+            return Err(PutRefusal::QuotaHeld);
+        }
+        Err(PutRefusal::QuotaSpent(RETRY_AFTER.max(self.wait_for(bucket, price)).min(longest)))
+    }
+
+    /// How long it is until `price` can be spent, beside what has been charged.
+    fn wait_for(&self, bucket: &Bucket, price: Duration) -> Duration {
+        (bucket.full_at - Instant::now() + price).saturating_sub(self.period)
     }
 
     fn time_to_earn(&self, bytes: usize) -> Duration {

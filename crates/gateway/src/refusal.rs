@@ -11,7 +11,7 @@ use crate::retrieval::finder::GetRefusal;
 use crate::retrieval::ledger::IdentityError;
 
 /// When a client is told to try again if the network has failed its put.
-const RETRY_AFTER: Duration = Duration::from_secs(12);
+pub(crate) const RETRY_AFTER: Duration = Duration::from_secs(12);
 
 /// Why a put did not succeed. It may be repeated.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -20,6 +20,10 @@ pub enum PutRefusal {
     /// The quota will cover the payload after this long.
     #[error("the quota of this API key is spent")]
     QuotaSpent(Duration),
+    #[error("the quota of this API key is held for failed puts that may yet be published")]
+    QuotaHeld,
+    #[error("the payload is longer than this API key's whole quota of {0} bytes")]
+    OverQuota(u64),
     #[error("more is waiting than the next blobs hold")]
     Overloaded,
     #[error("full blobs are failing, so builders keep them small; try again, or split the payload")]
@@ -70,6 +74,7 @@ impl From<PutRefusal> for Problem {
     fn from(refusal: PutRefusal) -> Self {
         let (status, wait) = match refusal {
             PutRefusal::QuotaSpent(wait) => (StatusCode::TOO_MANY_REQUESTS, wait),
+            PutRefusal::OverQuota(_) => return Self::new(StatusCode::PAYLOAD_TOO_LARGE, refusal),
             // Room comes back a blob at a time.
             _ => (StatusCode::SERVICE_UNAVAILABLE, RETRY_AFTER),
         };

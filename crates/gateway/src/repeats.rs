@@ -17,6 +17,7 @@ use crate::gateway::Gateway;
 use crate::outbox::Stage;
 use crate::quota::Bill;
 use crate::refusal::PutRefusal;
+use crate::retrieval::archive::ArchiveError;
 
 /// How old a blob may be, for a put of a payload that it holds to be confirmed from it. Gateways on
 /// other archives then have the other half of its hour to get that payload.
@@ -161,10 +162,14 @@ impl Gateway {
         bill: &Bill,
         digest: Digest,
     ) -> Result<(), PutRefusal> {
-        if matches!(bill, Bill::Free) || self.keeper.archived_slot(digest).await?.is_some() {
+        if matches!(bill, Bill::Free) {
             return Ok(());
         }
-        bill.open().await
+        match self.keeper.confirmed_slot(digest).await {
+            Ok(None) => bill.open().await,
+            Ok(Some(_)) | Err(ArchiveError::Damaged | ArchiveError::Unreadable) => Ok(()),
+            Err(error) => Err(error.into()),
+        }
     }
 
     /// Waits for the ledger to settle `slot`, and confirms `payload` from it. The error is the last
@@ -186,7 +191,7 @@ impl Gateway {
         let outcome = tokio::select! {
             biased;
             outcome = confirm => outcome,
-            () = self.is_given_up(slot, payload.digest, is_queued) => Err(slot),
+            () = self.is_given_up(slot, id, is_queued) => Err(slot),
         };
         if outcome.is_err() && is_listed {
             self.outbox.lock().advance(id, Stage::Queued);
@@ -196,11 +201,12 @@ impl Gateway {
 
     /// Returns if the custody of `slot` ends. For a put whose client waits, it also returns once that
     /// slot alone has been unreadable for a whole timeout, since a second copy is then better than none.
-    async fn is_given_up(&self, slot: u64, digest: Digest, is_queued: bool) {
+    async fn is_given_up(&self, slot: u64, id: PutId, is_queued: bool) {
         while !self.keeper.has_expired(slot) {
             sleep(self.network.timing.slot()).await;
             let is_passed = self.keeper.head().is_some_and(|(head, ..)| head > slot);
             let is_own_fault = self.ledger.archive.has_failed_lately()
+                || self.keeper.has_read(slot, id)
                 || self.cannot_take_notes()
                 || self.unread_blobs.load(Ordering::Relaxed) > 0;
             if !is_passed || is_own_fault || !self.is_ledger_current() {
@@ -212,7 +218,7 @@ impl Gateway {
                 && since.elapsed() >= self.admission.patience
                 && self
                     .keeper
-                    .archived_slot(digest)
+                    .confirmed_slot(id.digest)
                     .await
                     .is_ok_and(|archived| archived != Some(slot))
             {

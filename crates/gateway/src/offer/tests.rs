@@ -22,7 +22,7 @@ async fn an_offer_needs_a_gateway_that_the_builder_lists_and_the_builder_that_th
             .offer(&info, 0, &Payload::new("batch".into()), Standing::default())
             .await
     };
-    assert_eq!([offer(3, 1).await, offer(2, 3).await], [Answer::None; 2]);
+    assert_eq!([offer(3, 1).await, offer(2, 3).await], [Answer::Unsent; 2]);
     assert_eq!(server.queued_bytes(), 0);
     assert_eq!((offer(2, 1).await, server.queued_bytes()), (Answer::Queued, 5));
 }

@@ -1,7 +1,6 @@
 //! What one put costs its API key, and when that is charged.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use larkspur_rollup::namespace::PutId;
 use tokio::time::Instant;
@@ -33,8 +32,8 @@ pub(crate) enum Fate {
 pub(crate) enum Bill {
     /// Its client has no quota.
     Free,
-    /// The quota covers it only after this long. It succeeds only if it turns out to cost nothing.
-    Uncovered(Duration),
+    /// The quota does not cover it. It succeeds only if it turns out to cost nothing.
+    Uncovered(PutRefusal),
     Held(Account, PutId),
 }
 
@@ -45,10 +44,10 @@ impl Account {
         if let Some(hold) = bucket.holds.get_mut(&id) {
             hold.puts += 1;
         } else {
-            let price = quota.time_to_earn(quota.charge(length));
-            if let Err(wait) = quota.covers(&bucket, price) {
-                return Bill::Uncovered(wait);
-            }
+            let price = match quota.price_if_covered(&bucket, length) {
+                Ok(price) => price,
+                Err(refusal) => return Bill::Uncovered(refusal),
+            };
             bucket.held += price;
             bucket.holds.insert(id, Hold { length, price, stage: Stage::Reserved, puts: 1 });
         }
@@ -85,7 +84,7 @@ impl Bill {
     /// Fails if the quota does not cover the put.
     pub fn check(&self) -> Result<(), PutRefusal> {
         match self {
-            Self::Uncovered(wait) => Err(PutRefusal::QuotaSpent(*wait)),
+            Self::Uncovered(refusal) => Err(*refusal),
             _ => Ok(()),
         }
     }

@@ -6,7 +6,6 @@
 
 use std::collections::BTreeMap;
 
-use larkspur_grid::Side;
 use larkspur_rollup::namespace::PutId;
 use larkspur_wire::Time;
 use tokio::time::Instant;
@@ -14,8 +13,6 @@ use tokio::time::Instant;
 use super::{Account, Bucket, Hold, Stage};
 use crate::notebook::{Note, NotesError};
 
-/// The most by which a debt can exceed its quota.
-const PAYLOAD_BYTES_MAX: u64 = Side::MAX.capacity_bytes() as u64;
 /// How many outdated lines a file may have, besides two for each hold, before it is written anew.
 const SPARE_LINES: usize = 256;
 
@@ -49,7 +46,8 @@ impl Account {
             }
         }
         let (quota, (noted, debt)) = (&self.quota, last);
-        let debt = quota.time_to_earn(debt.min(quota.bytes + PAYLOAD_BYTES_MAX) as usize);
+        // The operator may have lowered the quota since.
+        let debt = quota.time_to_earn(debt.min(quota.bytes) as usize);
         let (passed, mut bucket) = ((self.clock)().since(Time(noted)), quota.bucket.lock());
         bucket.full_at = Instant::now() + debt.saturating_sub(passed);
         bucket.lines = text.lines().count();
@@ -57,8 +55,8 @@ impl Account {
         let mut earned = passed.saturating_sub(debt);
         for (id, (length, stage)) in stages.into_iter().filter(|(_, hold)| hold.1 != Stage::Closed)
         {
-            let mut hold =
-                Hold { length, price: quota.time_to_earn(quota.charge(length)), stage, puts: 0 };
+            let price = quota.time_to_earn(quota.charge(length)).min(quota.period);
+            let mut hold = Hold { length, price, stage, puts: 0 };
             let covered = earned.min(hold.held());
             (earned, hold.price) = (earned - covered, hold.price - covered);
             bucket.held += hold.held();

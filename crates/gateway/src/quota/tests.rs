@@ -54,3 +54,10 @@ async fn a_file_of_the_last_release_keeps_its_debt_and_a_rewritten_one_its_holds
     assert!(files.read(&file).unwrap().lines().count() < 300);
     assert_eq!(account(&files).await.quota.check(225), Err(SECOND));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_lowered_quota_is_full_after_one_period() {
+    let files = Arc::new(Memory::default());
+    files.replace(&format!("quotas/{}", "00".repeat(32)), "0 500000\n").unwrap();
+    assert_eq!(account(&files).await.quota.check(1024), Err(1024 * SECOND));
+}

@@ -13,6 +13,7 @@ use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use larkspur_grid::Inclusion;
 use larkspur_rollup::bundle::{Digest, Payload};
+use larkspur_rollup::namespace::PutId;
 use larkspur_rollup::proof::TableColumns;
 use larkspur_runtime::compute::compute;
 use larkspur_wire::{Signature, Validator};
@@ -150,6 +151,16 @@ impl Blob {
         // This comes last, or a check that ran meanwhile would take the rest for lost.
         archive.put_receipt(slot, Receipt::Payload(payload.digest)).await?;
         Ok(true)
+    }
+
+    /// Whether the custodians have given all that it takes to confirm the put `id`.
+    pub fn has_read(&self, id: PutId) -> bool {
+        let Some(place) = self.record.place_of_put(id) else { return false };
+        let needed =
+            self.listing().table_columns(&place.bytes()).into_iter().chain([place.bytes()]);
+        needed
+            .flat_map(|bytes| self.listing().segments_of(&bytes))
+            .all(|number| self.segments[number].content.initialized())
     }
 
     /// Archives the `columns` with the table if they can be proven, and tells whether they can.
@@ -385,8 +396,19 @@ impl Blob {
 
     async fn write_segment(&self, number: usize) -> Result<()> {
         let (bytes, slot) = (self.segment(number).await?, self.record.slot());
-        self.write(&self.segments[number], self.ledger.archive.put_segment(slot, number, &bytes))
-            .await
+        let archive = &self.ledger.archive;
+        // Uploads outlast a put that times out. If its repeats began anew, a slow store would never get the rest.
+        let may_be_there = self.class == ReadClass::Put
+            && self.ledger.latest_decided() > Some(slot)
+            && archive.shows_only_durable_objects();
+        let write = async {
+            let archived = || Box::pin(archive.segment(slot, self.listing(), number));
+            if may_be_there && archived().await.is_ok_and(|archived| archived == bytes) {
+                return Ok(());
+            }
+            archive.put_segment(slot, number, &bytes).await
+        };
+        self.write(&self.segments[number], write).await
     }
 
     async fn write_evidence(&self) -> Result<()> {

@@ -51,6 +51,8 @@ pub struct Truth {
     pub full_read: Duration,
     /// Whether the builder calls every payload too large.
     pub refuses_all: bool,
+    /// Since when the builder has refused connections.
+    pub builder_down_since: Option<Instant>,
     /// How long an offer takes on its way to the builder.
     pub offer_delay: Duration,
     /// Whether consensus clients say how far the chain had decided.
@@ -88,6 +90,7 @@ impl Chain {
             spoils_blobs,
             full_read: Duration::ZERO,
             refuses_all: false,
+            builder_down_since: None,
             offer_delay: Duration::from_millis(20),
             tells_finality: false,
             published,
@@ -232,6 +235,9 @@ impl Builders for Chain {
     ) -> Answer {
         let delay = self.truth().offer_delay;
         sleep(delay).await;
+        if self.truth().builder_down_since.is_some() {
+            return Answer::Unsent;
+        }
         let mut offered = Instant::now();
         if self.bug == Some(Bug::OffersOutliveTheirWatch) {
             offered += Duration::from_secs(60);
@@ -256,6 +262,6 @@ impl Builders for Chain {
     }
 
     fn are_out_of_reach(&self) -> bool {
-        false
+        self.truth().builder_down_since.is_some_and(|since| since.elapsed() >= SLOT)
     }
 }

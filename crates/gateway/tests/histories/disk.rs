@@ -13,6 +13,7 @@ use rand::rngs::StdRng;
 use tokio::time::{Instant, sleep};
 
 use super::Bug;
+use larkspur_objects::lane::allowance;
 use larkspur_objects::store::{Failure, Store};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -47,7 +48,11 @@ pub struct Contents {
     /// Every content that a gateway has written for each record.
     records: BTreeMap<String, BTreeSet<Bytes>>,
     /// When each name was last written.
-    written: BTreeMap<String, Instant>,
+    pub written: BTreeMap<String, Instant>,
+    /// Folders in which each write takes almost as long as a gateway waits for it.
+    pub slow_folders: &'static [&'static str],
+    /// Whether it says that it is a service.
+    pub is_remote: bool,
     bug: Option<Bug>,
     rng: StdRng,
 }
@@ -64,6 +69,8 @@ impl Disk {
             synced,
             records,
             written,
+            slow_folders: &[],
+            is_remote: false,
             bug,
             rng,
         })))
@@ -135,6 +142,10 @@ impl Contents {
 
 #[async_trait]
 impl Store for Disk {
+    fn is_remote(&self) -> bool {
+        self.lock().is_remote
+    }
+
     async fn get(&self, name: &str) -> Result<Option<Bytes>, Failure> {
         self.reach().await?;
         let disk = self.lock();
@@ -146,6 +157,9 @@ impl Store for Disk {
 
     async fn put(&self, name: &str, content: Bytes, may_replace: bool) -> Result<bool, Failure> {
         self.reach().await?;
+        if self.lock().slow_folders.iter().any(|folder| name.contains(folder)) {
+            sleep(allowance(content.len()) - Duration::from_secs(1)).await;
+        }
         let mut disk = self.lock();
         if disk.condition == Condition::Full {
             return Err("no space is left".into());

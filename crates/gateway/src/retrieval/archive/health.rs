@@ -48,6 +48,11 @@ impl Archive {
         self.is_down() || self.writes.recent_failure().is_some()
     }
 
+    /// Whether an object that can be read is sure to outlast a power cut. In a folder it is not.
+    pub(in crate::retrieval) fn shows_only_durable_objects(&self) -> bool {
+        self.store.is_remote()
+    }
+
     /// Why the store cannot hold a ledger, if its [test](Self::test_store) has shown that.
     pub fn refusal(&self) -> Option<String> {
         self.refusal.lock().clone()

@@ -1,6 +1,7 @@
 //! What puts ask of the ledger, in order to publish nothing twice.
 
 use std::collections::BTreeSet;
+use std::sync::Weak;
 use std::time::Duration;
 
 use larkspur_rollup::bundle::Digest;
@@ -93,17 +94,31 @@ impl Keeper {
         archive.if_there(|| archive.slot_of(digest)).await
     }
 
-    /// That slot and its start, if it lists the payload in the namespace of `id`.
+    /// The slot from which a put of `digest` was confirmed. An object that is damaged or unreadable
+    /// is an error, since it shows that there may be one.
+    pub(crate) async fn confirmed_slot(&self, digest: Digest) -> Result<Option<u64>, ArchiveError> {
+        let archive = &self.ledger.archive;
+        match archive.insist(|| archive.slot_of(digest)).await {
+            Err(ArchiveError::Missing) => Ok(None),
+            slot => slot.map(Some),
+        }
+    }
+
+    /// That slot and its start, if it is in custody and lists the payload in the namespace of `id`.
     pub(crate) async fn archived_listing(
         &self,
         id: PutId,
     ) -> Result<Option<(u64, Time)>, ArchiveError> {
-        let archive = &self.ledger.archive;
-        let Some(slot) = self.archived_slot(id.digest).await? else { return Ok(None) };
-        let record = archive.if_there(|| archive.record(slot)).await?;
-        Ok(record
-            .filter(|record| record.place_of_put(id).is_some())
-            .map(|record| (slot, record.start)))
+        let (archive, slot) = (&self.ledger.archive, self.confirmed_slot(id.digest).await?);
+        let Some(slot) = slot.filter(|slot| !self.has_expired(*slot)) else { return Ok(None) };
+        let record = archive.insist(|| archive.record(slot)).await?;
+        Ok(record.place_of_put(id).map(|_| (slot, record.start)))
+    }
+
+    /// Whether a put in progress has read `id` from the custodians of `slot`, and so waits only for the archive.
+    pub(crate) fn has_read(&self, slot: u64, id: PutId) -> bool {
+        let blob = self.notes().open.get(&slot).and_then(Weak::upgrade);
+        blob.is_some_and(|blob| blob.has_read(id))
     }
 
     /// Whether the archive has the bytes at `place`, and a receipt for them as the payload with `digest`.

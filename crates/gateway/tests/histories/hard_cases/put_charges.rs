@@ -69,3 +69,44 @@ async fn a_durable_put_that_outlasts_its_503_is_charged() {
     assert_eq!(world.chain.truth().published[&payload(0).digest], 1, "set-up");
     assert_one_charge(&payer);
 }
+
+#[tokio::test(start_paused = true)]
+async fn puts_that_reach_no_builder_hold_no_quota() {
+    let (world, payer) = (World::new().await, payer());
+    let running = world.start(&Shelf::with_data_dir(), USUAL);
+    world.chain.truth().builder_down_since = Some(tokio::time::Instant::now());
+    for byte in 0..8 {
+        assert_eq!(running.gateway.put(&payer, &payload(byte)).await, Err(PutRefusal::NoBuilder));
+    }
+    world.chain.truth().builder_down_since = None;
+    running.gateway.put(&payer, &payload(8)).await.unwrap();
+    assert_one_charge(&payer);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_quota_that_is_only_held_names_no_long_wait() {
+    let (world, payer, decisions_late) = (World::new().await, payer(), 50 * SLOT);
+    sleep(decisions_late + SLOT).await;
+    let running = world.start(&Shelf::new(), Setup { decisions_late, ..USUAL });
+    let (gateway, long, next) = (&running.gateway, Payload::new(vec![0; 900].into()), payload(1));
+    let beside = async {
+        sleep(SLOT).await;
+        gateway.put(&payer, &next).await
+    };
+    let answers = tokio::join!(gateway.put(&payer, &long), beside);
+    assert_eq!(answers, (Err(PutRefusal::Late), Err(PutRefusal::QuotaSpent(12 * SECOND))));
+    assert_eq!(gateway.put(&payer, &next).await, Err(PutRefusal::QuotaHeld));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_payload_longer_than_its_quota_is_refused() {
+    let (world, payer) = (World::new().await, payer());
+    let running = world.start(&Shelf::with_data_dir(), USUAL);
+    let [longest, over] = [1000, 1001].map(|length| Payload::new(vec![0; length].into()));
+    let refusal = Some(PutRefusal::OverQuota(1000));
+    assert_eq!(running.gateway.put(&payer, &over).await.err(), refusal);
+    assert_eq!(running.gateway.put_durably(&payer, over.clone()).await.err(), refusal);
+    running.gateway.put(&payer, &longest).await.unwrap();
+    let place = running.put(&over).await;
+    assert_eq!(running.gateway.put(&payer, &over).await, Ok(place), "a repeat is free");
+}

@@ -1,5 +1,6 @@
 //! Nothing is published twice, and no outcome changes, whatever is restored or stalls.
 
+use super::super::process::Process;
 use super::durable_puts::unsteady_world;
 use super::notes::world_and_files;
 use super::*;
@@ -138,4 +139,64 @@ async fn an_unmounted_archive_denies_no_durable_put() {
     let running = world.start(&shelf, USUAL);
     assert_eq!(running.gateway.status(batch().id()).await, Err(PutRefusal::NoArchive));
     assert_eq!(running.gateway.put_durably(&client(0), other()).await, Err(PutRefusal::NoArchive));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_unreadable_archive_gives_no_second_commitment() {
+    for is_pointer_readable in [false, true] {
+        let (world, shelf, _) = world_and_files().await;
+        let running = world.start(&shelf, USUAL);
+        let place = running.put(&batch()).await;
+        running.put(&other()).await;
+        running.put(&Payload::new("takes the first one's trail away".into())).await;
+        sleep(3 * SLOT).await;
+        drop(running);
+        let pointers = Vec::from_iter(shelf.disk.lock().objects.keys().cloned())
+            .into_iter()
+            .filter(|name| !is_pointer_readable && name.contains("/payloads/"));
+        shelf.unreadable.lock().unwrap().extend(pointers);
+        shelf.spoil_sector(&format!("slots/{}", place.slot));
+        // The record is not made anew for a while, as if each read of it hung.
+        let blob = world.chain.truth().custody.remove(&place.slot).unwrap();
+        let running = world.start(&shelf, USUAL);
+        for _ in 0..3 {
+            let repeat = running.gateway.put(&client(0), &batch()).await;
+            assert!(repeat.is_err(), "{repeat:?}");
+        }
+        world.chain.truth().custody.insert(place.slot, blob);
+        sleep(5 * SLOT).await;
+        assert_eq!(running.put(&batch()).await, place);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn repeats_on_a_slow_store_publish_nothing() {
+    let (world, shelf, _) = world_and_files().await;
+    let running = world.start(&shelf, Setup { patience: 2 * SLOT, ..USUAL });
+    let long = Payload::new(vec![1; running.gateway.payload_bytes_max()].into());
+    shelf.disk.lock().slow_folders = &["/blobs/"];
+    world.chain.truth().full_read = 10 * SECOND;
+    for _ in 0..10 {
+        assert_eq!(running.gateway.put(&client(0), &long).await, Err(PutRefusal::Late));
+    }
+    assert_eq!(world.chain.truth().published[&long.digest], 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repeat_uploads_only_the_segments_that_a_bucket_lacks() {
+    let (world, disk) = (World::new().await, Disk::new(StdRng::seed_from_u64(0), None));
+    disk.lock().is_remote = true;
+    let process = Process::start(&world.chain, disk.clone(), false, StdRng::seed_from_u64(0));
+    let put = async || process.gateway.put(&client(0), &batch()).await.unwrap();
+    let segment = path(&format!("blobs/{}/0", put().await.slot));
+    let (written, sound) = {
+        let disk = disk.lock();
+        (disk.written[&segment], disk.objects[&segment].clone())
+    };
+    sleep(2 * SLOT).await;
+    put().await;
+    assert_eq!(disk.lock().written[&segment], written);
+    disk.lock().objects.insert(segment.clone(), "rot".into());
+    put().await;
+    assert_eq!(disk.lock().objects[&segment], sound);
 }
