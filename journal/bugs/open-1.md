@@ -6,8 +6,10 @@
 
 **Fix.** A gateway with no folder of its own uses the one that was last used for that chain. Receipts, disputes and quotas carry over too.
 
-**Test.** The case `gateway_changes_its_key`.
+**Open.** A wiped `data_dir` still loses the queue, whose only copy it is. No fix was tried. Each payload would have to be in the archive before its 202, and gateways on one archive would have to agree on who takes over a lost one's queue.
 
-**Cost.** None. A wiped `data_dir` still loses the queue, whose only copy it is.
+**Test.** The case `gateway_changes_its_key`. `a_queued_put_outlasts_its_data_dir` is expected to fail.
+
+**Cost.** None.
 
 **Found by.** The project's own records.

@@ -5,6 +5,8 @@ use super::durable_puts::unsteady_world;
 use super::notes::world_and_files;
 use super::*;
 use crate::PutStatus;
+use crate::notebook::Files;
+use crate::retrieval::archive::outcomes::Outcome;
 
 fn other() -> Payload {
     Payload::new("another".into())
@@ -172,10 +174,10 @@ async fn an_unreadable_archive_gives_no_second_commitment() {
 #[tokio::test(start_paused = true)]
 async fn repeats_on_a_slow_store_publish_nothing() {
     let (world, shelf, _) = world_and_files().await;
-    let running = world.start(&shelf, Setup { patience: 2 * SLOT, ..USUAL });
+    let running = world.start(&shelf, Setup { patience: 2 * SLOT + SECOND, ..USUAL });
     let long = Payload::new(vec![1; running.gateway.payload_bytes_max()].into());
     shelf.disk.lock().slow_folders = &["/blobs/"];
-    world.chain.truth().full_read = 10 * SECOND;
+    world.chain.truth().full_read = 11 * SECOND;
     for _ in 0..10 {
         assert_eq!(running.gateway.put(&client(0), &long).await, Err(PutRefusal::Late));
     }
@@ -199,4 +201,41 @@ async fn a_repeat_uploads_only_the_segments_that_a_bucket_lacks() {
     disk.lock().objects.insert(segment.clone(), "rot".into());
     put().await;
     assert_eq!(disk.lock().objects[&segment], sound);
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "known bug puts-2: BROKEN: a failed put is published"]
+async fn a_put_that_failed_under_the_last_release_stays_failed() {
+    for is_control in [true, false] {
+        let (world, shelf, files) = world_and_files().await;
+        let running = world.start(&shelf, USUAL);
+        running.put(&other()).await;
+        let failed = Outcome::Failed(PutRefusal::Late.to_string());
+        running.gateway.ledger.archive.put_outcome(batch().id(), 0, &failed).await.unwrap();
+        drop(running);
+        if !is_control {
+            let name = format!("puts/{}+{:032x}+1", batch().id(), 77);
+            files.store(&name, &batch().bytes).unwrap();
+        }
+        let _running = world.start(&shelf, USUAL);
+        sleep(5 * SLOT).await;
+        let is_published = world.chain.truth().published.contains_key(&batch().digest);
+        demand(is_control, !is_published, "a failed put is published");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "known bug open-1: BROKEN: an acknowledged put is unknown"]
+async fn a_queued_put_outlasts_its_data_dir() {
+    for is_control in [true, false] {
+        let (world, shelf, files) = world_and_files().await;
+        world.start_untold(&shelf, USUAL).queue(&batch()).await;
+        if !is_control {
+            files.restore(Default::default());
+        }
+        let running = world.start(&shelf, USUAL);
+        sleep(5 * SLOT).await;
+        let status = running.status(&batch()).await;
+        demand(is_control, status.is_some(), "an acknowledged put is unknown");
+    }
 }
