@@ -31,3 +31,4 @@ No two of these need a common commit. Each is written before the step that it gu
 
 `put_model` draws two gateways on one archive, crashes in any write, power cuts, restored folders, shared bytes, hang-ups, four delays of decisions and three notices (simulated).
 It fails on bb811bb2. On the new code it found four more mistakes within 1,400 seeds: three late 202s ([puts-5](bugs/puts-5.md)), and a second restart after a restore that forgot the unknown offers.
+A second set of seeds draws any notice, and also kills a gateway before or after any write to the archive.

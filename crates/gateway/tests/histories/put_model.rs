@@ -12,6 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use larkspur_http::Party;
+use larkspur_objects::store::Store;
 use larkspur_rollup::bundle::Payload;
 use larkspur_rollup::commitment::Place;
 use parking_lot::Mutex;
@@ -20,7 +21,7 @@ use rand::{RngExt, SeedableRng};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use self::disk::DataDir;
+use self::disk::{DataDir, FatalStore};
 use self::world::{SLOTS, World};
 use super::disk::Disk;
 use crate::notebook::Notebook;
@@ -99,6 +100,8 @@ struct Run {
     hosts: [Host; 2],
     model: Arc<Mutex<Model>>,
     step: u32,
+    /// Whether the chain has any notice, and gateways die at their writes to the archive too.
+    is_wide: bool,
 }
 
 impl Run {
@@ -113,7 +116,11 @@ impl Run {
         println!("step {}: gateway {who} starts", self.step);
         host.data_dir.revive(self.rng.random());
         let notebook = Notebook::new(host.data_dir.clone());
-        let (gateway, tasks) = self.world.start(who as u8, self.store.clone(), notebook);
+        let store: Arc<dyn Store> = match self.is_wide {
+            true => Arc::new(FatalStore(self.store.clone(), host.data_dir.clone())),
+            false => self.store.clone(),
+        };
+        let (gateway, tasks) = self.world.start(who as u8, store, notebook);
         let clients: [Client; _] = std::array::from_fn(|key| Client {
             party: Party::Key([key as u8; 32]),
             name: format!("as of step {}", self.step),
@@ -205,11 +212,12 @@ impl Run {
             || (self.world.outage.is_empty() && slot < BUSY_SLOTS)
             || (58..62).contains(&slot)
         {
+            let steps = if self.is_wide { 80 } else { 12 };
             match self.rng.random_range(0..100) {
                 0..2 => self.restart(who).await,
                 2..6 => self.hosts[who]
                     .data_dir
-                    .crash_after(self.rng.random_range(0..12), self.rng.random()),
+                    .crash_after(self.rng.random_range(0..steps), self.rng.random()),
                 6..16 => self.hosts[who].copy = (self.hosts[who].data_dir.files.copy(), self.step),
                 16 => self.restore(who).await,
                 _ => {}
@@ -281,12 +289,13 @@ impl Run {
     }
 }
 
-async fn run(seed: u64) -> usize {
+async fn run(seed: u64, is_wide: bool) -> usize {
     let mut rng = StdRng::seed_from_u64(seed);
-    let (world, store) = (World::draw(&mut rng), Disk::new(StdRng::from_rng(&mut rng), None));
+    let (world, store) =
+        (World::draw(&mut rng, is_wide), Disk::new(StdRng::from_rng(&mut rng), None));
     let _chain = JoinSet::from_iter([world.clone().run()]);
     let (hosts, model) = Default::default();
-    let mut run = Run { rng, world, store, hosts, model, step: 0 };
+    let mut run = Run { rng, world, store, hosts, model, step: 0, is_wide };
     run.restart(0).await;
     run.restart(1).await;
     while run.step < (SLOTS - 5) * STEPS_PER_SLOT {
@@ -305,10 +314,19 @@ async fn run(seed: u64) -> usize {
 
 #[test]
 fn puts_are_published_once_in_order_and_charged_once() {
-    let ordered = super::seeds().take(300).map(|seed| {
+    run_seeds(300, false);
+}
+
+#[test]
+fn puts_survive_any_notice_and_a_crash_at_any_archive_write() {
+    run_seeds(150, true);
+}
+
+fn run_seeds(count: usize, is_wide: bool) {
+    let ordered = super::seeds().take(count).map(|seed| {
         println!("seed {seed}");
         let mut builder = tokio::runtime::Builder::new_current_thread();
-        builder.enable_time().start_paused(true).build().unwrap().block_on(run(seed))
+        builder.enable_time().start_paused(true).build().unwrap().block_on(run(seed, is_wide))
     });
     let ordered: usize = ordered.sum();
     println!("the order of {ordered} puts was checked");
@@ -318,7 +336,7 @@ fn puts_are_published_once_in_order_and_charged_once() {
 #[tokio::test(start_paused = true)]
 async fn a_repeat_is_acknowledged_only_for_a_synced_file() {
     let mut rng = StdRng::seed_from_u64(0);
-    let (world, store) = (World::draw(&mut rng), Disk::new(rng, None));
+    let (world, store) = (World::draw(&mut rng, false), Disk::new(rng, None));
     let (data_dir, payload) = (Arc::new(DataDir::default()), Payload::new("a batch".into()));
     let client = Client { party: Party::Key([0; 32]), name: String::new(), quota: None };
     let start = || world.start(0, store.clone(), Notebook::new(data_dir.clone()));

@@ -2,7 +2,12 @@
 
 use std::collections::BTreeSet;
 use std::io;
+use std::sync::Arc;
 
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures_util::stream::BoxStream;
+use larkspur_objects::store::{Failure, Store};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -97,5 +102,26 @@ impl Files for DataDir {
 
     fn may_block(&self) -> bool {
         false
+    }
+}
+
+/// The archive, as the process of a [`DataDir`] sees it. That process can die before or after any write to it.
+pub struct FatalStore(pub Arc<dyn Store>, pub Arc<DataDir>);
+
+#[async_trait]
+impl Store for FatalStore {
+    async fn get(&self, name: &str) -> Result<Option<Bytes>, Failure> {
+        self.0.get(name).await
+    }
+
+    async fn put(&self, name: &str, content: Bytes, may_replace: bool) -> Result<bool, Failure> {
+        self.1.step(|_| Ok(()))?;
+        let written = self.0.put(name, content, may_replace).await;
+        self.1.step(|_| Ok(()))?;
+        written
+    }
+
+    fn list(&self, folder: &str) -> BoxStream<'static, Result<String, Failure>> {
+        self.0.list(folder)
     }
 }

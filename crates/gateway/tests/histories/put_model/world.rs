@@ -9,6 +9,7 @@ use larkspur_builder::{Offer, Queue, Sender, Standing};
 use larkspur_chain_view::state::NodeState;
 use larkspur_chain_view::testing;
 use larkspur_http::Party;
+use larkspur_objects::store::Store;
 use larkspur_protocol::Input;
 use larkspur_rollup::bundle::Payload;
 use larkspur_runtime::Observer;
@@ -21,7 +22,6 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
 use super::super::chain::{Chain, NETWORK, builder_key};
-use super::super::disk::Disk;
 use super::super::process::tell;
 use crate::Gateway;
 use crate::notebook::Notebook;
@@ -52,9 +52,13 @@ struct Slot {
 }
 
 impl World {
-    pub fn draw(rng: &mut StdRng) -> Arc<Self> {
+    /// Draws a chain, with one of three notices unless it may have `any_notice`.
+    pub fn draw(rng: &mut StdRng, any_notice: bool) -> Arc<Self> {
         let slot_ms = *[4000, 12_000, 12_000, 30_000].choose(rng).unwrap();
-        let notice_ms = *[1500, slot_ms * 2 / 3, slot_ms].choose(rng).unwrap();
+        let notice_ms = match any_notice {
+            true => rng.random_range(1500..=slot_ms),
+            false => *[1500, slot_ms * 2 / 3, slot_ms].choose(rng).unwrap(),
+        };
         let timing = Timing::new(slot_ms, slot_ms / 3, Some(notice_ms), 3600).unwrap();
         let network = Network { timing, ..NETWORK };
         let (chain, mut builder) = (Chain::of(network, None), 0);
@@ -97,7 +101,7 @@ impl World {
     pub fn start(
         self: &Arc<Self>,
         number: u8,
-        store: Arc<Disk>,
+        store: Arc<dyn Store>,
         notebook: Notebook,
     ) -> (Arc<Gateway>, JoinSet<()>) {
         let (timing, chain) = (self.network.timing, self.chain.clone());
