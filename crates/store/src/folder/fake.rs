@@ -53,6 +53,8 @@ struct State {
     uptime: Option<Duration>,
     note: Option<Vec<u8>>,
     refuses_notes: bool,
+    /// Whether the fault stands for the process's death, and so stops notes too.
+    is_fault_fatal: bool,
 }
 
 type Inode = Arc<Mutex<Contents>>;
@@ -96,6 +98,12 @@ impl FakeFolder {
     /// [`Self::lose_power`], that is a crash in the middle of a request.
     pub fn fail_after(&self, steps: usize) {
         locked(&self.0).fault = Some((Fault::Failing, steps));
+    }
+
+    /// Like [`Self::fail_after`], but no note follows the last step either, as if the process were killed.
+    pub fn kill_after(&self, steps: usize) {
+        self.fail_after(steps);
+        locked(&self.0).is_fault_fatal = true;
     }
 
     /// Fails the next read, and no later one.
@@ -333,7 +341,7 @@ impl Folder for FakeFolder {
 
     fn set_note(&self, bytes: &[u8]) -> io::Result<()> {
         let mut state = locked(&self.0);
-        if state.refuses_notes {
+        if state.refuses_notes || state.is_fault_fatal && matches!(state.fault, Some((_, 0))) {
             return Err(ErrorKind::ReadOnlyFilesystem.into());
         }
         state.note = Some(bytes.to_vec());

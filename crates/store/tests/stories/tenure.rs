@@ -93,6 +93,20 @@ fn has_tenure(folder: &FakeFolder) -> bool {
     open(folder).verdicts.end(Time(u64::MAX)).tenure.is_some()
 }
 
+#[test]
+#[ignore = "known bug runtime-62: a kill after step 1 has ended the tenure"]
+fn a_tenure_outlasts_a_kill_at_any_step_of_recording_a_verdict() {
+    for steps in 0..3 {
+        let folder = FakeFolder::default();
+        let mut store = renewed(&folder);
+        folder.kill_after(steps);
+        _ = record(&mut store, no(1));
+        drop(store);
+        folder.set_fault(None);
+        assert!(has_tenure(&folder), "a kill after step {steps} has ended the tenure");
+    }
+}
+
 /// The note of 0cca2d5f had a fourth number, which said by when the newest record was due.
 #[test]
 fn a_tenure_goes_on_from_the_note_of_an_earlier_version() {
