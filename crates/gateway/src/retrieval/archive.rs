@@ -42,6 +42,7 @@ mod facts;
 mod health;
 mod objects;
 pub(crate) mod outcomes;
+mod probes;
 mod receipt;
 mod sweep;
 

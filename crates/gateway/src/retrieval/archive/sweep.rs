@@ -3,8 +3,6 @@
 //! Their content is others' to repair. This finds those that are damaged, or that are gone though
 //! `inventory/` has their name, and counts each until it is sound again or has been given up.
 
-mod probes;
-
 use std::pin::pin;
 use std::time::Duration;
 
