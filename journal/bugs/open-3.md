@@ -5,13 +5,15 @@ accepted blob (real).
 
 **Cause.** A streamed blob is at first a log of its pieces, which had no parity and one copy of its header and manifest. So did its magic, each batch's length and index, and most pieces.
 
-**Fix.** A whole log ends with two blocks of parity and a checksum for every 4 KiB, which go with its last sync. They cover every byte, whatever it means. Both forms of a blob's file
+With under 256 validators, `held` rests on the node's own band of columns, which had no parity either. One altered byte made the store refuse all of it.
+
+**Fix.** A whole log, and a band that is a blob, end with [the trailer of parity](custody-23.md), which goes with their last sync. It covers every byte, whatever it means. A load writes a damaged band anew. Both forms of a blob's file
 are now read by one function, so a log too is read around a bad sector, and a signer's read repairs what the store's does. A log of an earlier version is read as before, and takes a damaged manifest from the slot's band files.
 
 To write only the manifest twice lost: it leaves the batches uncovered.
 
-**Test.** `crates/store/tests/stories/damage.rs` alters bytes and sectors in each region of both forms.
+**Test.** `crates/store/tests/stories/damage.rs` alters bytes and sectors in each region of all three forms.
 
-**Cost.** A log is 0.2% and up to 12 KiB longer, and each of its bytes is hashed once and added to the parity once (derived). Damage to two blocks of one stripe still loses the file, as in [custody-23](custody-23.md).
+**Cost.** That of [custody-23](custody-23.md). A band's parity is computed at once, before the verdict. A band that an earlier version wrote stays without parity for its hour, and bb811bb2 takes a band with parity for damaged.
 
 **Found by.** The project's own records, and then a tester, on real processes.

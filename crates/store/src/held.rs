@@ -1,7 +1,7 @@
 //! Reading a held blob, from a [file of columns](crate::blob_file) or a [log of pieces](crate::piece_log).
 //!
 //! Invariants:
-//! - Either form survives an altered byte, or an altered or unreadable sector, anywhere in it.
+//! - Either form survives a few altered or unreadable sectors anywhere in it, by its [parity](block_parity).
 //! - A blob's file is replaced only in one step, by a file of columns that is whole and synced.
 
 use std::sync::Arc;
@@ -11,23 +11,23 @@ use larkspur_protocol::{Custody, DiskError};
 use larkspur_wire::HeaderId;
 
 use crate::blob_file::{self, Draft, LOG_MAGIC};
-use crate::block_parity::{self, BLOCK_BYTES, STRIPES};
+use crate::block_parity::{self, Condition, Recovered};
 use crate::drafts::{BLOB, DRAFT, band_name, file_name};
 use crate::{Folder, band_file, piece_log};
 
 /// The slot's blob, checked but for the header's signature: the columns of its file in their order, and then
 /// all others that pass. A log, or a file that has had to be repaired, is written anew.
 pub(crate) fn load(folder: &dyn Folder, context: Context) -> Result<Custody, DiskError> {
-    let (mut blob, bytes) = read(folder, context)?;
-    if blob_file::magic(&bytes) == Some(LOG_MAGIC) {
+    let (mut blob, file) = read(folder, context)?;
+    if blob_file::magic(&file.content) == Some(LOG_MAGIC) {
         write_anew(folder, &blob);
-    } else if blob_file::encode(&blob) != bytes {
+    } else if file.condition != Condition::Sound || blob_file::encode(&blob) != file.content {
         cov_mark::hit!(blob_is_mended);
         let name = file_name(context.slot, BLOB);
         tracing::warn!("{name} is damaged or of an earlier format, and is written anew");
         write_anew(folder, &blob);
     }
-    drop(bytes);
+    drop(file);
     band_file::add_other_columns(&mut blob).ok_or(DiskError::Damaged)?;
     Ok(blob)
 }
@@ -52,50 +52,29 @@ pub(crate) fn read_blob(
     Ok((blob.header_id(), bytes.map_err(|_| DiskError::Damaged)?))
 }
 
-/// Half of the columns of the slot's blob, and the bytes of its file. If that has no sound header and
+/// Half of the columns of the slot's blob, and its file. If that has no sound header and
 /// manifest, they are sought in the slot's band files.
-fn read(folder: &dyn Folder, context: Context) -> Result<(Custody, Vec<u8>), DiskError> {
-    let (name, length) = (file_name(context.slot, BLOB), piece_log::length_max(&context));
-    let (mut bytes, failure) = match folder.read(&name, length).map_err(DiskError::from) {
-        Err(error @ DiskError::Failed(_)) => {
-            (read_around_bad_sectors(folder, &name, length).ok_or(error.clone())?, Some(error))
-        }
-        read => (read?, None),
-    };
-    block_parity::repair(&mut bytes);
+fn read(folder: &dyn Folder, context: Context) -> Result<(Custody, Recovered), DiskError> {
+    let name = file_name(context.slot, BLOB);
+    let file = block_parity::read(folder, &name, piece_log::length_max(&context))?;
+    let bytes = &file.content;
     let start_bytes = band_file::length_of_lines(context.side, 0);
     let mut other_starts = [Axis::Column, Axis::Row]
         .into_iter()
         .filter_map(|axis| folder.read(&band_name(context.slot, axis), start_bytes).ok());
-    let blob = if blob_file::magic(&bytes) == Some(LOG_MAGIC) {
+    let blob = if blob_file::magic(bytes) == Some(LOG_MAGIC) {
         let is_whole = |blob: &Custody| blob.lines.len() == context.side.half();
-        let under = |start: Vec<u8>| piece_log::decode_under(context, &bytes, &start);
-        (piece_log::decode(context, &bytes).filter(is_whole))
+        let under = |start: Vec<u8>| piece_log::decode_under(context, bytes, &start);
+        (piece_log::decode(context, bytes).filter(is_whole))
             .or_else(|| other_starts.find_map(|start| under(start).filter(is_whole)))
     } else {
-        blob_file::decode(context, &bytes, other_starts)
+        blob_file::decode(context, bytes, other_starts)
     };
-    blob.map(|blob| (blob, bytes)).ok_or_else(|| {
+    let Some(blob) = blob else {
         tracing::warn!("{name} is damaged, and will not be served");
-        failure.unwrap_or(DiskError::Damaged)
-    })
-}
-
-/// The first `length` bytes of a file, with zeros for the sectors that cannot be read, if those are
-/// few.
-fn read_around_bad_sectors(folder: &dyn Folder, name: &str, length: usize) -> Option<Vec<u8>> {
-    let (mut bytes, mut spare) = (Vec::new(), STRIPES);
-    for at in (0..length).step_by(BLOCK_BYTES) {
-        match folder.read_range(name, at..length.min(at + BLOCK_BYTES)) {
-            Ok(sector) if sector.is_empty() => break,
-            Ok(sector) => bytes.extend(sector),
-            Err(_) => {
-                spare = spare.checked_sub(1)?;
-                bytes.resize(at + BLOCK_BYTES, 0);
-            }
-        }
-    }
-    Some(bytes)
+        return Err(file.failure.unwrap_or(DiskError::Damaged));
+    };
+    Ok((blob, file))
 }
 
 /// Replaces the file of `blob`, which has half of the columns. Should that fail, the old file stays, and the

@@ -19,7 +19,6 @@ use larkspur_protocol::{Custody, DiskError, LanePiece};
 use larkspur_wire::{HeaderId, seeding};
 
 use crate::blob_file::{self, DraftFile, LABEL_BYTES, LOG_MAGIC};
-use crate::block_parity::BlockParity;
 use crate::{Folder, band_file};
 
 /// What follows the last batch: a number of pieces that no file has.
@@ -29,7 +28,6 @@ const END: [u8; 4] = u32::MAX.to_le_bytes();
 pub(crate) struct PieceLog {
     pub header: HeaderId,
     file: DraftFile,
-    parity: BlockParity,
     layout: StrandLayout,
     /// How many pieces it has of each lane.
     counts: BTreeMap<usize, usize>,
@@ -41,11 +39,9 @@ impl PieceLog {
     /// Begins the file `name`, in place of any other, for the blob of which `known` is some custody.
     pub fn create(folder: &dyn Folder, name: &str, known: &Custody) -> Result<Self, DiskError> {
         let layout = layout_of(known).ok_or(DiskError::Damaged)?;
-        let start = blob_file::encode_start(known, LOG_MAGIC);
-        let (file, mut parity) = (DraftFile::create(folder, name, &start)?, BlockParity::default());
-        parity.add(&start);
+        let file = DraftFile::create(folder, name, &blob_file::encode_start(known, LOG_MAGIC))?;
         let (counts, columns) = Default::default();
-        Ok(Self { header: known.header_id(), file, parity, layout, counts, columns })
+        Ok(Self { header: known.header_id(), file, layout, counts, columns })
     }
 
     /// Appends `pieces` as one batch.
@@ -61,7 +57,6 @@ impl PieceLog {
             index.extend(strand.to_le_bytes());
         }
         let parts = [&index[..]].into_iter().chain(pieces.iter().map(|piece| &piece.bytes[..]));
-        parts.clone().for_each(|part| self.parity.add(part));
         self.file.append(&parts.collect::<Vec<_>>())
     }
 
@@ -81,8 +76,7 @@ impl PieceLog {
         self.columns.extend(columns.lines.iter().map(|line| line.id()));
         let is_whole = self.columns.len() >= self.layout.side().half();
         if is_whole {
-            self.parity.add(&END);
-            self.file.append(&[&END, &std::mem::take(&mut self.parity).finish()])?;
+            self.file.append(&[&END])?;
         }
         self.file.sync_if_due(is_whole)
     }

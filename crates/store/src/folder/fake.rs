@@ -323,6 +323,11 @@ impl Folder for FakeFolder {
         Ok(contents.part(range))
     }
 
+    fn length(&self, name: &str) -> io::Result<usize> {
+        let inode = locked(&self.0).find(name)?;
+        Ok(locked(&inode).len())
+    }
+
     fn fingerprint(&self, name: &str) -> Option<[u8; 32]> {
         let state = locked(&self.0);
         let inode = state.find(name).ok()?;

@@ -49,6 +49,8 @@ fn a_restart_does_not_confirm_a_blob_whose_signatures_are_both_damaged() {
         let header = bytes[72..72 + Header::BYTES].to_vec();
         let spare = bytes.windows(Header::BYTES).rposition(|window| window == header).unwrap();
         [72, spare].into_iter().for_each(|at| bytes[at + Header::BYTES - 10] ^= 1);
+        // The trailer would repair both.
+        bytes.truncate(spare + (spare - 72 - 32 - 10 * 4098) - 4);
     });
     assert!(!is_confirmed_after_a_restart(&mut net, 150));
 }

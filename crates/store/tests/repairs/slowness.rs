@@ -104,7 +104,9 @@ fn a_restart_takes_two_slots_although_reading_back_takes_longer() {
 #[test]
 fn such_a_restart_is_not_ready_without_a_file_that_is_cut_short() {
     let net = restarted_with_long_reads(|folder| {
-        folder.damage("0000000003.columns", |bytes| bytes.truncate(bytes.len() - 4098));
+        // It loses its parity, of three blocks and two tables, and one column.
+        let cut = 3 * 4096 + 2 * 12 * 8 + 4098;
+        folder.damage("0000000003.columns", |bytes| bytes.truncate(bytes.len() - cut));
     });
     assert!(net.hosts[0].backlog.pending == 1 || net.holds(0, 3));
 }
