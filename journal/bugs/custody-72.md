@@ -6,10 +6,10 @@ With all four up it was ready after 28 s, and bb811bb2 with one down after 47 s 
 **Cause.** After a restart `Entry::is_owed` counts every undecided slot, even one with no header, until three misses. Since the fix of [custody-56](custody-56.md), a miss takes answers from four fifths
 of the peers asked. The stopped validator is asked too, so every attempt ends unanswered.
 
-**Open.** No fix has been tried. A lead is to keep the strict rule for `lost_slots`, and to stop waiting sooner for a slot with neither a header nor a decision. Its acceptance resets the retries anyway.
+**Fix.** A slot with neither a header nor a decision is only *awaited* (`archive/backlog.rs`). Three attempts that find nothing end that, if anybody answered or other lines came meanwhile. The strict rule stays for `lost_slots`, and an acceptance makes the slot owed again.
 
-**Test.** `a_restart_is_ready_despite_an_empty_slot_and_a_stopped_peer` is expected to fail. Its control, `a_restart_is_ready_despite_an_undecided_empty_slot`, passes.
+**Test.** `a_restart_is_ready_despite_an_empty_slot_and_a_stopped_peer`.
 
-**Cost.** Nothing is lost. A rolling restart that waits for 200 stops until the slot is decided or the peer is back.
+**Cost.** If all keepers of an undecided blob are down, a node that has never seen its header says 200 until the chain accepts it.
 
 **Found by.** A tester, on real processes.

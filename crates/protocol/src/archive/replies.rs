@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use larkspur_wire::{Declined, Message, Share, Validator, ValidatorSet};
 
+use crate::endpoint::Env;
 use crate::tuning::fetch::conclusive_share;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -11,6 +12,39 @@ enum Reply {
     None,
     Data,
     Declined(Declined),
+}
+
+/// What the replies amount to, however few they are.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Gist {
+    /// Nobody has answered.
+    Silence,
+    /// All who have answered say "absent".
+    Denial,
+    /// Somebody has sent data, or is busy.
+    Mixed,
+}
+
+/// Whether the node's view has enough of `validators`, by heads and by stake, for their answers to show an
+/// absence. Those outside it cannot be asked, so they are as good as silent.
+pub(super) fn can_ask_enough(env: &Env, validators: &ValidatorSet) -> bool {
+    let is_known = |peer| peer == env.me().validator || env.view().is_validated(peer);
+    let all = validators.numbers().iter().copied();
+    is_conclusive(validators, env.network().colluders_max, all, is_known)
+}
+
+/// Whether clearly more of `peers` count than can be colluding. That must hold by heads, since a poor
+/// validator may have the only copy, and by stake, since keys may be cheap.
+fn is_conclusive(
+    validators: &ValidatorSet,
+    colluders_max: Share,
+    peers: impl Iterator<Item = Validator> + Clone,
+    counts: impl Fn(Validator) -> bool,
+) -> bool {
+    let (counted, share) =
+        (peers.clone().filter(|&peer| counts(peer)), conclusive_share(colluders_max));
+    counted.clone().count() as f64 >= share * peers.clone().count() as f64
+        && validators.stake_of(counted) as f64 >= share * validators.stake_of(peers) as f64
 }
 
 /// The latest reply of each peer that has been asked.
@@ -40,16 +74,22 @@ impl Replies {
         self.0.values().any(|&reply| reply == Reply::Declined(reason))
     }
 
+    pub fn gist(&self) -> Gist {
+        if self.has(Declined::Busy) || self.0.values().any(|&reply| reply == Reply::Data) {
+            Gist::Mixed
+        } else if self.has(Declined::Absent) {
+            Gist::Denial
+        } else {
+            Gist::Silence
+        }
+    }
+
     /// Whether waiting is of no use: some say "absent", nobody is busy, and clearly more of `validators` have
-    /// answered than can be colluding. That must hold by heads, since a poor validator may have the only
-    /// copy, and by stake, since keys may be cheap.
+    /// answered than can be colluding.
     pub fn show_absence(&self, validators: &ValidatorSet, colluders_max: Share) -> bool {
-        let asked = || self.0.keys().copied().filter(|&peer| validators.contains(peer));
-        let answered = || asked().filter(|peer| self.0[peer] != Reply::None);
-        let share = conclusive_share(colluders_max);
+        let asked = self.0.keys().copied().filter(|&peer| validators.contains(peer));
         self.has(Declined::Absent)
             && !self.has(Declined::Busy)
-            && answered().count() as f64 >= share * asked().count() as f64
-            && validators.stake_of(answered()) as f64 >= share * validators.stake_of(asked()) as f64
+            && is_conclusive(validators, colluders_max, asked, |peer| self.0[&peer] != Reply::None)
     }
 }

@@ -9,9 +9,10 @@ use larkspur_wire::Time;
 
 use super::inventory::{Entry, Inventory};
 use super::quiet::repairs_from;
+use super::replies::Gist;
 use crate::tuning::archive::{
-    AGE_TO_RETRY_MAX, BUSY_TIMEOUT, HANDOVER_TIME, HEADERLESS_SLOTS, MISSES_TO_GIVE_UP, RETRY,
-    RETRY_GROWTH, RETRY_MAX, STALL, TIMEOUT_MAX,
+    AGE_TO_RETRY_MAX, BUSY_TIMEOUT, FRUITLESS_ATTEMPTS_MAX, HANDOVER_TIME, HEADERLESS_SLOTS,
+    MISSES_TO_GIVE_UP, RETRY, RETRY_GROWTH, RETRY_MAX, STALL, TIMEOUT_MAX,
 };
 use crate::tuning::fetch::CREDIT_PER_UNIT;
 
@@ -54,6 +55,12 @@ pub(super) struct Retries {
     misses: u8,
     /// [`Inventory::deliveries`] at the latest miss.
     deliveries_at_miss: u64,
+    /// How many attempts have found no line although the node's connection was seen to work, whoever answered.
+    fruitless: u8,
+    /// [`Inventory::deliveries`] at the end of the latest attempt.
+    deliveries_at_attempt: Option<u64>,
+    /// Whether nobody at all answered its first attempt.
+    pub was_cut_off: bool,
 }
 
 impl Retries {
@@ -69,13 +76,33 @@ impl Retries {
     pub fn has_given_up(&self) -> bool {
         self.misses >= MISSES_TO_GIVE_UP
     }
+
+    /// Whether it has been sought long enough for a slot that nobody need have.
+    pub fn seems_absent(&self) -> bool {
+        self.fruitless >= FRUITLESS_ATTEMPTS_MAX
+    }
+
+    /// Counts an attempt towards [`Self::seems_absent`]. If absence `is_expected`, one denial is enough.
+    fn count_fruitless(&mut self, ending: Ending, gist: Gist, deliveries: u64, is_expected: bool) {
+        let before = self.deliveries_at_attempt.replace(deliveries);
+        let is_denied = gist == Gist::Denial || ending != Ending::Unanswered;
+        if ending == Ending::Found {
+            self.fruitless = 0;
+        } else if is_expected && is_denied {
+            self.fruitless = FRUITLESS_ATTEMPTS_MAX;
+        } else if gist != Gist::Silence || before.is_some_and(|before| before < deliveries) {
+            self.fruitless = self.fruitless.saturating_add(1);
+        } else {
+            self.was_cut_off |= before.is_none();
+        }
+    }
 }
 
 impl Entry {
     pub fn queue(&self, now: Time) -> Queue {
-        let may_be_owed = self.header.is_some() && !self.is_rejected() && !self.is_expired;
         match self.retries {
-            _ if !may_be_owed && !self.is_pending(now) => Queue::Doubtful,
+            _ if self.is_rejected() || self.is_expired => Queue::Doubtful,
+            _ if self.header.is_none() && !self.is_pending(now) => Queue::Doubtful,
             Retries { is_absent: true, .. } | Retries { misses: 1.., .. } => Queue::Doubtful,
             Retries { unanswered: 1.., .. } => Queue::Unanswered,
             _ => Queue::Fresh,
@@ -138,11 +165,15 @@ impl Inventory {
     ///
     /// Those who said "absent" may be the colluders, who alone are in the view of a node that is cut off.
     /// So an attempt counts as a miss only if peers have delivered something else since the last miss.
-    pub fn attempted(&mut self, now: Time, slot: u64, ending: Ending) {
+    pub fn attempted(&mut self, now: Time, slot: u64, ending: Ending, gist: Gist) {
         let Some(entry) = self.entries.get_mut(&slot) else { return };
         // Holders are sought only for what the chain has accepted, and can be had.
         let has_other_ways = entry.accepted().is_some() && entry.lacks_a_sound_line();
+        let expects_absence = entry.is_rejected() || entry.is_expired;
         let retries = &mut entry.retries;
+        if ending != Ending::Interrupted {
+            retries.count_fruitless(ending, gist, self.deliveries, expects_absence);
+        }
         match ending {
             Ending::Interrupted => {}
             Ending::Found => (retries.is_absent, retries.misses) = (false, 0),

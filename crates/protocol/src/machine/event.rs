@@ -67,8 +67,8 @@ pub enum EventKind {
 
 /// The slots whose lines a node should have on its disk by now, and does not.
 ///
-/// It counts what a restart, a lost disk or damage has taken, and the lines of accepted blobs
-/// that the node missed. It does not count what a builder withholds, nor a row of a grid that is
+/// It counts what a restart, a lost disk or damage has taken, and the lines that the node
+/// missed and may yet get. It does not count what a builder withholds, nor a row of a grid that is
 /// shown to be forged.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Backlog {

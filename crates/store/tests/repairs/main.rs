@@ -5,6 +5,7 @@ mod histories;
 #[path = "../stories/net.rs"]
 mod net;
 mod queues;
+mod readiness;
 mod slowness;
 mod timings;
 mod ways;

@@ -78,7 +78,6 @@ fn a_restart_is_ready_despite_an_undecided_empty_slot() {
 }
 
 #[test]
-#[ignore = "known bug custody-72: an empty slot keeps the node unready"]
 fn a_restart_is_ready_despite_an_empty_slot_and_a_stopped_peer() {
     let backlog = backlog_after_an_empty_slot(1);
     assert!(backlog.lost == 0 && backlog.pending <= 1, "{backlog:?}");

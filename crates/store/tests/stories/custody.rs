@@ -49,7 +49,7 @@ fn the_columns_of_a_prepared_slot_take_one_sync() {
     let (folder, band) = (FakeFolder::default(), columns(1));
     let mut store = open(&folder);
     store.execute(DiskRequest::PrepareCustody { slot: 1 });
-    assert_eq!(load(&folder, &band), Err(DiskError::Missing));
+    assert_eq!(load(&folder, &band), Err(DiskError::Unwritten));
     folder.take_syncs();
     save(&mut store, &band).unwrap();
     assert_eq!(folder.take_syncs(), 1);

@@ -201,6 +201,12 @@ impl TestNet {
         self.chain.sets.push(Arc::new(set.unwrap()));
     }
 
+    /// Leaves only `nodes` in the view of each node that starts from now on.
+    #[allow(dead_code, reason = "only some suites use it")]
+    pub fn list_only(&mut self, nodes: Range<usize>) {
+        self.book = Arc::new(AddressBook::new(nodes.map(contact).collect()));
+    }
+
     /// Runs until so long after the start of slot 0.
     pub fn run_until(&mut self, seconds: u64) {
         while self.now < self.chain.genesis + Duration::from_secs(seconds) {

@@ -1,0 +1,124 @@
+//! A node reports no backlog only once it has the lines that its peers can give it.
+
+use std::ops::Range;
+
+use larkspur_store::Folder;
+use larkspur_wire::Timing;
+
+use crate::net::TestNet;
+use crate::{READY, network, set, timing};
+
+/// Runs through `seconds` until node `who` is ready, and gives that second.
+fn until_ready(net: &mut TestNet, who: usize, mut seconds: Range<u64>) -> u64 {
+    let is_ready = |&second: &u64| {
+        net.run_until(second);
+        net.hosts[who].backlog == READY
+    };
+    seconds.find(is_ready).expect("it gets ready")
+}
+
+fn lacking(net: &TestNet, who: usize, slots: Range<u64>) -> Vec<u64> {
+    slots.filter(|&slot| !net.holds(who, slot)).collect()
+}
+
+#[test]
+fn disks_that_are_replaced_in_turn_keep_rejected_blobs() {
+    let mut net = network(200, Timing::DEFAULT, [set(0, 0..3)]);
+    net.run_until(12 * 40 - 1);
+    net.decisions[..30].iter_mut().for_each(|(_, accepted)| *accepted = None);
+    let mut second = 12 * 40 - 1;
+    for who in 0..3 {
+        net.wipe(who);
+        second = until_ready(&mut net, who, second + 1..second + 120);
+        assert_eq!(lacking(&net, who, 0..40), [], "node {who}");
+    }
+}
+
+#[test]
+fn a_new_disk_on_an_idle_chain_gets_ready_whoever_is_there() {
+    for (size, down) in [(1, 0), (4, 0), (4, 1)] {
+        let mut net = network(0, Timing::DEFAULT, [set(0, 0..size)]);
+        net.run_until(12 * 50 - 1);
+        (1..=down).for_each(|who| net.hosts[who].is_down = true);
+        net.wipe(0);
+        let second = until_ready(&mut net, 0, 600..720);
+        println!("{size} validators, {down} down: ready after {} s", second - 599);
+    }
+}
+
+#[test]
+fn a_node_that_was_cut_off_waits_for_undecided_slots() {
+    let mut net = network(60, Timing::DEFAULT, [set(0, 0..4)]);
+    net.decides = false;
+    net.run_until(23);
+    net.tamper = Box::new(|from, to, bytes| (from != 0 && to != 0).then_some(bytes));
+    net.run_until(12 * 12 - 1);
+    net.tamper = Box::new(|_, _, bytes| Some(bytes));
+    until_ready(&mut net, 0, 144..200);
+    assert_eq!(lacking(&net, 0, 2..12), []);
+}
+
+#[test]
+fn undecided_slots_without_a_blob_leave_a_running_node_ready() {
+    for (slot_s, deadline_s) in crate::timings::TIMINGS {
+        let mut net = network(2, timing(slot_s, deadline_s), [set(0, 0..4)]);
+        net.decides = false;
+        net.run_until(3 * slot_s);
+        net.hosts[1].is_down = true;
+        for second in 3 * slot_s..12 * slot_s {
+            net.run_until(second);
+            assert_eq!(net.hosts[0].backlog, READY, "at {second} s, with slots of {slot_s} s");
+        }
+    }
+}
+
+#[test]
+fn one_damaged_file_has_all_others_read_back() {
+    let mut net = network(120, Timing::DEFAULT, [set(0, 0..3)]);
+    net.run_until(12 * 23);
+    for slot in 0..20 {
+        net.hosts[0].folder.damage(&format!("{slot:010}.columns"), |bytes| bytes.fill(0));
+    }
+    let has_repaired_one = |&second: &u64| {
+        net.run_until(second);
+        lacking(&net, 0, 0..20).len() < 20
+    };
+    let second = (12 * 23..12 * 60).find(has_repaired_one).unwrap();
+    until_ready(&mut net, 0, second..second + 60);
+    assert_eq!(lacking(&net, 0, 0..20), []);
+}
+
+#[test]
+fn a_folder_from_before_the_period_grew_waits_for_what_its_peers_keep() {
+    let mut net = network(140, timing(60, 4), [set(0, 0..3)]);
+    net.run_until(130);
+    let copy = net.hosts[0].folder.snapshot(0);
+    net.chain.network.timing = Timing::new(60_000, 4000, None, 10_800).unwrap();
+    (0..3).for_each(|who| net.restart(who, 0));
+    net.run_until(60 * 130 + 10);
+    copy.create("period-3660-0").unwrap();
+    copy.sync().unwrap();
+    net.hosts[0].folder = copy;
+    net.restart(0, 0);
+    until_ready(&mut net, 0, 7811..8000);
+    let accepted = net.decisions[..130].iter().filter(|(_, header)| header.is_some());
+    assert!(accepted.clone().count() > 120);
+    for &(slot, _) in accepted {
+        assert!(net.holds(0, slot), "it lacks slot {slot}");
+    }
+}
+
+#[test]
+fn validators_outside_the_view_count_as_silent() {
+    let mut net = network(60, Timing::DEFAULT, [set(0, 0..6)]);
+    net.run_until(59);
+    net.list_only(4..6);
+    (0..4).for_each(|who| net.hosts[who].is_down = true);
+    // The builder's blobs then reach the two, so that they do not take themselves for cut off.
+    net.chain.sets.push(set(7, 4..6).into());
+    (4..6).for_each(|who| net.wipe(who));
+    net.run_until(400);
+    assert!(net.holds(4, 20));
+    assert_eq!(net.hosts[4].backlog.lost, 0);
+    assert!(net.hosts[4].backlog.pending >= 5);
+}
