@@ -5,11 +5,11 @@
 **Cause.** Only a folder's own note says what had expired ([custody-57](custody-57.md)). To a new disk those slots look like any that no peer serves.
 They look the same to a node that was down for over an hour and returns with its first longer period ([custody-71](custody-71.md)).
 
-**Open.** The count falls to 0 by itself once the new period has passed. To take a run of absent old slots for expired would hide a real loss. A fix needs the chain, or peers, to say
-from which slot a period applies. That is a new field or message, and was not built.
+**Fix.** A validator declines with *expired* if it knows that the slot's custody has ended. If nobody serves a slot that is over an hour old, and 65% of those asked say that (with `colluders_max` at 60%), the node takes it and all earlier slots
+for expired, and says so in turn. To take any run of absent old slots for expired lost: it would hide a real loss.
 
-**Test.** `a_new_disk_owes_nothing_that_had_expired_before_the_period_grew` and `a_node_that_was_long_down_owes_nothing_that_had_expired` are expected to fail.
+**Test.** `a_new_disk_owes_nothing_that_had_expired_before_the_period_grew` and `a_node_that_was_long_down_owes_nothing_that_had_expired`.
 
-**Cost.** A false alarm, and 206 until each such slot has been sought three times.
+**Cost.** A new reason on the wire, which bb811bb2 drops. If over a third of the peers asked have new disks at once, or lie, the false alarm remains. Colluders with a lucky sample can hide the loss of slots that are over an hour old.
 
 **Found by.** A tester, by reading.

@@ -4,7 +4,7 @@
 
 **Cause.** An undecided slot counted only after a restart, so that a builder who withholds cannot make everybody unready.
 
-**Fix.** It is also awaited if nobody at all answered its first repair. Peers answer "absent" for an empty or withheld slot, so that is no builder's doing.
+**Fix.** It is also awaited if nobody at all answered its repairs, from the moment that peers are heard again. Until then `/health` says that the node is cut off. Peers answer "absent" for an empty or withheld slot, so that is no builder's doing.
 
 **Test.** `a_node_that_was_cut_off_waits_for_undecided_slots`, and `undecided_slots_without_a_blob_leave_a_running_node_ready`.
 

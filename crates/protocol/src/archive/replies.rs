@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use larkspur_wire::{Declined, Message, Share, Validator, ValidatorSet};
 
 use crate::endpoint::Env;
-use crate::tuning::fetch::conclusive_share;
+use crate::tuning::fetch::{conclusive_share, expiry_share};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Reply {
@@ -30,19 +30,18 @@ pub(super) enum Gist {
 pub(super) fn can_ask_enough(env: &Env, validators: &ValidatorSet) -> bool {
     let is_known = |peer| peer == env.me().validator || env.view().is_validated(peer);
     let all = validators.numbers().iter().copied();
-    is_conclusive(validators, env.network().colluders_max, all, is_known)
+    has_share(validators, conclusive_share(env.network().colluders_max), all, is_known)
 }
 
-/// Whether clearly more of `peers` count than can be colluding. That must hold by heads, since a poor
+/// Whether at least this `share` of `peers` count. That must hold by heads, since a poor
 /// validator may have the only copy, and by stake, since keys may be cheap.
-fn is_conclusive(
+fn has_share(
     validators: &ValidatorSet,
-    colluders_max: Share,
+    share: f64,
     peers: impl Iterator<Item = Validator> + Clone,
     counts: impl Fn(Validator) -> bool,
 ) -> bool {
-    let (counted, share) =
-        (peers.clone().filter(|&peer| counts(peer)), conclusive_share(colluders_max));
+    let counted = peers.clone().filter(|&peer| counts(peer));
     counted.clone().count() as f64 >= share * peers.clone().count() as f64
         && validators.stake_of(counted) as f64 >= share * validators.stake_of(peers) as f64
 }
@@ -77,7 +76,7 @@ impl Replies {
     pub fn gist(&self) -> Gist {
         if self.has(Declined::Busy) || self.0.values().any(|&reply| reply == Reply::Data) {
             Gist::Mixed
-        } else if self.has(Declined::Absent) {
+        } else if self.has_denial() {
             Gist::Denial
         } else {
             Gist::Silence
@@ -87,9 +86,40 @@ impl Replies {
     /// Whether waiting is of no use: some say "absent", nobody is busy, and clearly more of `validators` have
     /// answered than can be colluding.
     pub fn show_absence(&self, validators: &ValidatorSet, colluders_max: Share) -> bool {
-        let asked = self.0.keys().copied().filter(|&peer| validators.contains(peer));
-        self.has(Declined::Absent)
+        let has_answered = |peer| self.0[&peer] != Reply::None;
+        self.has_denial()
             && !self.has(Declined::Busy)
-            && is_conclusive(validators, colluders_max, asked, |peer| self.0[&peer] != Reply::None)
+            && has_share(
+                validators,
+                conclusive_share(colluders_max),
+                self.asked_of(validators),
+                has_answered,
+            )
+    }
+
+    /// Whether more of `validators` say "expired" than can be colluding.
+    pub fn show_expiry(&self, validators: &ValidatorSet, colluders_max: Share) -> bool {
+        let says_so = |peer| self.0[&peer] == Reply::Declined(Declined::Expired);
+        self.has(Declined::Expired)
+            && has_share(
+                validators,
+                expiry_share(colluders_max),
+                self.asked_of(validators),
+                says_so,
+            )
+    }
+
+    /// The peers that have answered, and are not busy.
+    pub fn answerers(&self) -> impl Iterator<Item = Validator> {
+        let is_answer = |reply| !matches!(reply, Reply::None | Reply::Declined(Declined::Busy));
+        self.0.iter().filter(move |&(_, &reply)| is_answer(reply)).map(|(&peer, _)| peer)
+    }
+
+    fn has_denial(&self) -> bool {
+        self.has(Declined::Absent) || self.has(Declined::Expired)
+    }
+
+    fn asked_of(&self, validators: &ValidatorSet) -> impl Iterator<Item = Validator> + Clone {
+        self.0.keys().copied().filter(|&peer| validators.contains(peer))
     }
 }

@@ -2,14 +2,16 @@
 //!
 //! Invariant: silence and slowness never count towards a loss. They lengthen the next attempt's timeout.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use larkspur_grid::Axis;
-use larkspur_wire::Time;
+use larkspur_wire::{Time, Timing, Validator};
 
 use super::inventory::{Entry, Inventory};
 use super::quiet::repairs_from;
-use super::replies::Gist;
+use super::replies::{Gist, Replies};
+use crate::endpoint::Env;
 use crate::tuning::archive::{
     AGE_TO_RETRY_MAX, BUSY_TIMEOUT, FRUITLESS_ATTEMPTS_MAX, HANDOVER_TIME, HEADERLESS_SLOTS,
     MISSES_TO_GIVE_UP, RETRY, RETRY_GROWTH, RETRY_MAX, STALL, TIMEOUT_MAX,
@@ -55,11 +57,13 @@ pub(super) struct Retries {
     misses: u8,
     /// [`Inventory::deliveries`] at the latest miss.
     deliveries_at_miss: u64,
-    /// How many attempts have found no line although the node's connection was seen to work, whoever answered.
+    /// How many attempts have found no line, however few answered.
     fruitless: u8,
-    /// [`Inventory::deliveries`] at the end of the latest attempt.
-    deliveries_at_attempt: Option<u64>,
-    /// Whether nobody at all answered its first attempt.
+    /// Whether anybody has answered any attempt.
+    was_answered: bool,
+    /// In a network so small that any one custodian may have the blob, those who have answered in vain.
+    answerers: BTreeSet<Validator>,
+    /// Whether nobody at all answered its attempts, and peers have been heard since.
     pub was_cut_off: bool,
 }
 
@@ -81,24 +85,23 @@ impl Retries {
     pub fn seems_absent(&self) -> bool {
         self.fruitless >= FRUITLESS_ATTEMPTS_MAX
     }
-
-    /// Counts an attempt towards [`Self::seems_absent`]. If absence `is_expected`, one denial is enough.
-    fn count_fruitless(&mut self, ending: Ending, gist: Gist, deliveries: u64, is_expected: bool) {
-        let before = self.deliveries_at_attempt.replace(deliveries);
-        let is_denied = gist == Gist::Denial || ending != Ending::Unanswered;
-        if ending == Ending::Found {
-            self.fruitless = 0;
-        } else if is_expected && is_denied {
-            self.fruitless = FRUITLESS_ATTEMPTS_MAX;
-        } else if gist != Gist::Silence || before.is_some_and(|before| before < deliveries) {
-            self.fruitless = self.fruitless.saturating_add(1);
-        } else {
-            self.was_cut_off |= before.is_none();
-        }
-    }
 }
 
 impl Entry {
+    /// Counts an attempt towards [`Retries::seems_absent`].
+    fn count_fruitless(&mut self, ending: Ending, gist: Gist) {
+        let expects_absence = self.is_rejected() || self.is_expired;
+        let retries = &mut self.retries;
+        retries.was_answered |= gist != Gist::Silence;
+        if ending == Ending::Found {
+            retries.fruitless = 0;
+        } else if expects_absence && (gist == Gist::Denial || ending != Ending::Unanswered) {
+            retries.fruitless = FRUITLESS_ATTEMPTS_MAX;
+        } else if expects_absence || gist != Gist::Silence || !self.may_have_lost {
+            retries.fruitless = retries.fruitless.saturating_add(1);
+        }
+    }
+
     pub fn queue(&self, now: Time) -> Queue {
         match self.retries {
             _ if self.is_rejected() || self.is_expired => Queue::Doubtful,
@@ -165,15 +168,29 @@ impl Inventory {
     ///
     /// Those who said "absent" may be the colluders, who alone are in the view of a node that is cut off.
     /// So an attempt counts as a miss only if peers have delivered something else since the last miss.
-    pub fn attempted(&mut self, now: Time, slot: u64, ending: Ending, gist: Gist) {
+    pub fn attempted(&mut self, env: &Env, slot: u64, ending: Ending, replies: &Replies) {
+        let now = env.now();
+        if matches!(ending, Ending::Absent | Ending::Unreadable) {
+            self.learn_expiry(env, slot, replies);
+        }
         let Some(entry) = self.entries.get_mut(&slot) else { return };
         // Holders are sought only for what the chain has accepted, and can be had.
         let has_other_ways = entry.accepted().is_some() && entry.lacks_a_sound_line();
-        let expects_absence = entry.is_rejected() || entry.is_expired;
-        let retries = &mut entry.retries;
         if ending != Ending::Interrupted {
-            retries.count_fruitless(ending, gist, self.deliveries, expects_absence);
+            entry.count_fruitless(ending, replies.gist());
         }
+        let retries = &mut entry.retries;
+        if ending == Ending::Unanswered && !retries.was_answered && !retries.was_cut_off {
+            self.unheard.insert(slot);
+        }
+        let needs_everybody = entry.is_band_a_blob && has_other_ways;
+        if ending == Ending::Found {
+            retries.answerers.clear();
+        } else if needs_everybody {
+            retries.answerers.extend(replies.answerers().chain([env.me().validator]));
+        }
+        let has_silent_keeper = needs_everybody
+            && entry.info.validators.numbers().iter().any(|peer| !retries.answerers.contains(peer));
         match ending {
             Ending::Interrupted => {}
             Ending::Found => (retries.is_absent, retries.misses) = (false, 0),
@@ -182,6 +199,7 @@ impl Inventory {
                     (false, retries.unanswered.saturating_add(1));
             }
             Ending::Absent if has_other_ways => retries.is_absent = true,
+            Ending::Unreadable if has_silent_keeper => retries.is_absent = true,
             Ending::Absent | Ending::Unreadable => {
                 retries.is_absent = true;
                 if retries.deliveries_at_miss < self.deliveries {
@@ -194,12 +212,39 @@ impl Inventory {
         entry.retries.attempts = entry.retries.attempts.saturating_add(1);
     }
 
+    /// Takes `slot`, which peers lack, and all before it for expired if their `replies` show that. A new disk
+    /// has no other way to learn that the period was shorter. None is shorter than the default.
+    fn learn_expiry(&mut self, env: &Env, slot: u64, replies: &Replies) {
+        if let Some(entry) = self.entries.get(&slot).filter(|entry| !entry.is_expired)
+            && entry.info.start + Timing::DEFAULT.custody() < env.now()
+            && replies.show_expiry(&entry.info.validators, env.network().colluders_max)
+        {
+            self.expired_until(entry.announced.deadline());
+        }
+    }
+
     /// Brings forward the repair of the slots just before `slot` that have no line along `axis`.
     /// Lines of `slot` have just come, so the node may have been cut off, and is now back.
     pub fn retry_gap_before(&mut self, now: Time, slot: u64, axis: Axis) {
         let earlier = self.entries.range_mut(..slot).rev().map(|(_, entry)| entry);
         let gap = earlier.take_while(|entry| !entry.holding(axis).may_have_any());
         gap.for_each(|entry| entry.retry_soon(now));
+    }
+
+    /// Notes that a peer has spoken of `slot`. If repairs of that or earlier slots have met only silence, the
+    /// node was cut off and is back. It then waits once more for all such slots, and this gives true.
+    pub fn heard_of(&mut self, now: Time, slot: u64) -> bool {
+        if self.unheard.first().is_none_or(|&first| slot < first) {
+            return false;
+        }
+        for slot in std::mem::take(&mut self.unheard) {
+            if let Some(entry) = self.entries.get_mut(&slot) {
+                let retries = &mut entry.retries;
+                (retries.was_cut_off, retries.fruitless, retries.unanswered) = (true, 0, 0);
+                (retries.attempts, entry.due_at) = (0, entry.due_at.min(now + RETRY));
+            }
+        }
+        true
     }
 
     /// Tries again for every slot.

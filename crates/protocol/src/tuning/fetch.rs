@@ -82,6 +82,11 @@ pub const BUSY_FOR: Duration = ms(6000);
 pub fn conclusive_share(colluders_max: Share) -> f64 {
     (1.0 + colluders_max.get()) / 2.0
 }
+/// The share of those asked whose word shows that an absent slot has expired. It is nearer to the colluders',
+/// since peers with new disks cannot know that, and a mistake only hides the loss of a slot over an hour old.
+pub fn expiry_share(colluders_max: Share) -> f64 {
+    (1.0 + 7.0 * colluders_max.get()) / 8.0
+}
 /// The least time between rounds of planning, which then serve many datagrams each.
 pub const PLAN_GAP: Duration = ms(2);
 /// The most time between rounds of planning. Only so often does a band call for more peers.

@@ -100,7 +100,6 @@ fn a_longer_period_owes_what_had_not_expired_for_longer() {
 }
 
 #[test]
-#[ignore = "known bug custody-70: expired slots count as lost"]
 fn a_new_disk_owes_nothing_that_had_expired_before_the_period_grew() {
     let mut net = lengthened();
     (1..5).for_each(|who| net.restart(who, 0));
@@ -111,7 +110,6 @@ fn a_new_disk_owes_nothing_that_had_expired_before_the_period_grew() {
 }
 
 #[test]
-#[ignore = "known bug custody-70: expired slots count as lost"]
 fn a_node_that_was_long_down_owes_nothing_that_had_expired() {
     let mut net = network(140, timing(60, 4), [set(0, 0..5)]);
     net.run_until(1500);

@@ -122,3 +122,16 @@ fn validators_outside_the_view_count_as_silent() {
     assert_eq!(net.hosts[4].backlog.lost, 0);
     assert!(net.hosts[4].backlog.pending >= 5);
 }
+
+#[test]
+fn one_silent_keeper_of_a_small_network_keeps_a_slot_from_counting_as_lost() {
+    let mut net = network(60, Timing::DEFAULT, [set(0, 0..6)]);
+    net.run_until(59);
+    net.hosts[0].is_down = true;
+    (1..6).for_each(|who| net.wipe(who));
+    net.run_until(400);
+    assert!(net.hosts[1..6].iter().all(|host| host.backlog.lost == 0 && host.backlog.pending >= 5));
+    net.wipe(0);
+    net.run_until(707);
+    assert!(net.hosts[..6].iter().all(|host| host.backlog.lost == 5), "a real loss is counted");
+}

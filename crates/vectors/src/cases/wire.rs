@@ -64,6 +64,7 @@ pub fn datagram() -> Plan {
     let valid = [
         ("a cookie", within("01 02", "0102030405060708")),
         ("busy", within(ANSWER, "10 ffffffff 00")),
+        ("expired", from_peer("10 09000000 02")),
         ("one page needs no padding", within(REQUEST, "0d 09000000 0000 0100")),
         ("no page needs no padding", within(REQUEST, "0d 09000000 0000 0000")),
         ("an odd start takes two pairs", within(REQUEST, "0e 09000000 0a00 0100 0200 01 01 00*80")),
@@ -97,7 +98,7 @@ pub fn datagram() -> Plan {
         ("sixteen siblings", from_peer("1b 09000000 07 05 02 c800 02 ff1f10")),
         ("no such form of a want", from_peer("1b 09000000 07 05 02 c800 04 ff1f0f")),
         ("part of an origin", from_peer("1c 09000000 07 05 0300 00 01 0001 dd*147")),
-        ("no such reason", within(ANSWER, "10 09000000 02")),
+        ("no such reason", within(ANSWER, "10 09000000 03")),
         ("no such hop", within(ANSWER, "41 04 09000000 0300 dd*148")),
         ("part of a header", within(ANSWER, "41 03 09000000 0300 dd*147")),
         ("a flag of 2", within(REQUEST, "0e 09000000 0b00 0600 0200 01 02")),
