@@ -135,3 +135,27 @@ fn one_silent_keeper_of_a_small_network_keeps_a_slot_from_counting_as_lost() {
     net.run_until(707);
     assert!(net.hosts[..6].iter().all(|host| host.backlog.lost == 5), "a real loss is counted");
 }
+
+/// Two of three validators leave and keep running, and the third then gets a new disk.
+fn fills_from_leavers(without_client: Range<usize>) {
+    let mut net = network(60, Timing::DEFAULT, [set(0, 0..3), set(5, 2..5)]);
+    net.run_until(71);
+    net.without_client = without_client;
+    net.run_until(131);
+    net.wipe(2);
+    net.run_until(400);
+    assert_eq!(net.hosts[2].backlog.lost, 0);
+    assert!(net.read(0, net.decisions[0].1, 0..usize::MAX).is_ok());
+    assert!(net.holds(2, 0), "a readable slot is not repaired");
+}
+
+#[test]
+fn a_new_disk_fills_from_leavers() {
+    fills_from_leavers(0..0);
+}
+
+#[test]
+#[ignore = "known bug custody-78: a readable slot is not repaired"]
+fn a_new_disk_fills_from_leavers_whose_clients_have_stopped() {
+    fills_from_leavers(0..2);
+}

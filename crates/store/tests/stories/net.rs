@@ -59,6 +59,8 @@ pub struct TestNet {
     pub lengths: Vec<usize>,
     /// Whether the chain decides each slot soon after its deadline. It accepts a blob that has any vote.
     pub decides: bool,
+    /// The nodes to which no slot is announced, as if their consensus clients had stopped.
+    pub without_client: Range<usize>,
     /// Its decisions so far, which a node is told again when it restarts.
     pub decisions: Vec<(u64, Option<HeaderId>)>,
     pub chain: DevChain,
@@ -184,6 +186,7 @@ impl TestNet {
             tamper: Box::new(|_, _, bytes| Some(bytes)),
             lengths: vec![chain.network.side.capacity_bytes(); slots],
             decides: false,
+            without_client: 0..0,
             decisions: Vec::new(),
             builder: endpoint(&chain, &book, (now, Duration::ZERO), BUILDER, Builder::new()),
             reader: None,
@@ -311,7 +314,8 @@ impl TestNet {
         }
         if self.now + timing.notice() == start {
             let info = self.chain.slot(slot);
-            (0..=BUILDER).for_each(|who| self.give(who, Input::Slot(info.clone())));
+            let told = (0..self.without_client.start).chain(self.without_client.end..=BUILDER);
+            told.for_each(|who| self.give(who, Input::Slot(info.clone())));
         }
         if let Some(&length) = self.lengths.get(slot as usize).filter(|_| self.now == start) {
             self.give(BUILDER, Input::Blob { slot, bytes: blob(slot, length).into() });
