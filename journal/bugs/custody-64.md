@@ -6,7 +6,7 @@
 
 **Fix.** A repair stops at half of the columns and works out the rest, and pauses for a live slot. In so small a network three run at once. The twelve blobs now take 29 to 38 s, so an hour takes 12 to 16 minutes (real, two runs on four busy cores, and derived).
 
-**Test.** `a_band_that_is_the_whole_blob_takes_only_half_of_its_columns`.
+**Test.** `a_band_that_is_the_whole_blob_takes_only_half_of_its_columns`. The run that first showed it passes on eight shared cores, with 30 s (real, one run).
 
 **Cost.** The workers decode each such blob once.
 
