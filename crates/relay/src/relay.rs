@@ -17,6 +17,7 @@
 
 mod attempts;
 mod handover;
+mod lasting;
 mod roots;
 mod settle;
 

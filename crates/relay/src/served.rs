@@ -56,7 +56,7 @@ pub struct ServedTerm {
     pub handover: Option<Data>,
     /// Its slots in which the gateway has confirmed a put, in order.
     pub slots_with_puts: Vec<Decimal<u64>>,
-    /// Whether the archive has failed, so that `previous` and `slots_with_puts` may leave some out.
+    /// Whether the archive has failed or is still being read, so that `previous` and `slots_with_puts` may leave some out.
     /// A gateway that does not send this never sends `previous` either.
     pub incomplete: Option<bool>,
 }

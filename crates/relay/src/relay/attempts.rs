@@ -10,6 +10,7 @@ use larkspur_settlement::{Certificate, Refusal, Subject, abi};
 use larkspur_text::json::Data;
 use tokio::time::Instant;
 
+use super::lasting::Lasting;
 use super::{Concern, POLL_EVERY, Relay};
 use crate::ethereum::EthereumError;
 use crate::outbox::Mined;
@@ -36,6 +37,8 @@ pub(super) struct Attempts {
     deferred_at: Option<Instant>,
     /// The first and the last of its failures in a row.
     pub failed_at: Option<(Instant, Instant)>,
+    /// For how much of that time the contract has refused it.
+    refused: Lasting,
     /// Whether the gateway has last said that it will never have its certificate, or has long given one that is refused.
     pub is_gone: bool,
     pub due_at: Option<Instant>,
@@ -117,9 +120,10 @@ impl Relay<'_> {
             }
             Err(error) => {
                 after.failed_at = Some((first_failure, now));
+                after.refused = before.refused;
                 after.is_gone = match error {
                     RelayError::Gateway(Unserved::Never(_)) => true,
-                    RelayError::Refused(Item::Root(_), _) => now - first_failure >= REFUSED_FOR_MAX,
+                    RelayError::Refused(Item::Root(_), _) => after.refused.see() >= REFUSED_FOR_MAX,
                     _ => false,
                 };
                 after.due_at =

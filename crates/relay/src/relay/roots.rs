@@ -11,6 +11,7 @@ use larkspur_settlement::{TermId, keccak};
 use tokio::time::Instant;
 
 use super::attempts::{Step, certificate_of};
+use super::lasting::Lasting;
 use super::{Concern, Relay};
 use crate::outbox::AT_ONCE;
 use crate::report::{Event, Item, RelayError, Result, Unserved};
@@ -31,6 +32,9 @@ const OLDER_FIRST: usize = WAITING_MAX / 2;
 const OLDER_FOR_EACH_NEWER: usize = 4;
 /// How many numbers are tried for the previous term, if the gateway does not name it.
 const SEARCHED_TERMS_MAX: u64 = 16;
+/// How long that search may find nothing before the gateway is taken to lack the term. Its operator
+/// has that long to upgrade it, in case the term lies further back.
+const UNNAMED_FOR_MAX: Duration = Duration::from_hours(1);
 
 /// When a root was first seen in the contract.
 #[derive(Clone, Copy)]
@@ -52,6 +56,8 @@ pub(super) struct Roots {
     slots: BTreeMap<u64, Option<Taken>>,
     /// The contract's previous term, as the gateway last served it.
     previous: Option<Span>,
+    /// A term's number, and how long the gateway has shown no term before it.
+    unnamed: (u64, Lasting),
     /// A slot, and the number of a block after which the contract takes no root before that slot.
     closed: Option<(u64, u64)>,
 }
@@ -118,7 +124,7 @@ impl Relay<'_> {
     }
 
     /// The gateway's term before `newest`, if it has one. The contract knows that term by its `id` alone.
-    async fn term_before(&self, newest: &ServedTerm, id: TermId) -> Result<Option<ServedTerm>> {
+    async fn term_before(&mut self, newest: &ServedTerm, id: TermId) -> Result<Option<ServedTerm>> {
         let term = |number: u64| get::<ServedTerm>(self.source, format!("terms/{number}"));
         if let Some(number) = newest.previous {
             return term(number.0).await.map(Some);
@@ -134,7 +140,14 @@ impl Relay<'_> {
             }
         }
         let why = "the gateway does not name the contract's previous term; upgrade it";
-        if first == 0 { Ok(None) } else { Err(Unserved::Failed(why.into()).into()) }
+        if self.roots.unnamed.0 != newest.term.0 {
+            self.roots.unnamed = (newest.term.0, Lasting::default());
+        }
+        if first == 0 || self.roots.unnamed.1.see() >= UNNAMED_FOR_MAX {
+            Ok(None)
+        } else {
+            Err(Unserved::Failed(why.into()).into())
+        }
     }
 
     /// Looks at the roots that are due, and sends those that the contract lacks.

@@ -24,6 +24,8 @@ pub struct Gateway {
     pub uncertified: BTreeSet<u64>,
     /// The slots that have left custody without one.
     pub missed: BTreeSet<u64>,
+    /// The slots whose certificate is of a term that the contract does not know.
+    pub missigned: BTreeSet<u64>,
     /// The slots that it lists under every term.
     pub misfiled: BTreeSet<u64>,
     /// The paths at which it fails.
@@ -127,7 +129,8 @@ impl Gateway {
             }
             ("slots", slot) => {
                 let slot = certified(slot.parse().unwrap())?;
-                let term = self.term_of(slot);
+                let mut term = self.term_of(slot);
+                term.expiry += u64::from(self.missigned.contains(&slot));
                 let certificate = certificate(term, listings(slot).subject());
                 json!(ServedRoot { term: Decimal(term.number), absent: Decimal(0), certificate })
             }

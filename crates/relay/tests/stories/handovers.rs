@@ -271,3 +271,44 @@ fn a_restarted_relay_does_not_wait_for_roots_that_are_final() {
         world.expect_settled_within(3 * BLOCK_S).await;
     });
 }
+
+#[test]
+fn a_previous_term_that_the_gateway_cannot_name_holds_a_handover_for_an_hour() {
+    play(DAY_S, async |world| {
+        world.state().gateway.omits_previous = true;
+        world.begin_term(20, DAY_S);
+        world.begin_term(21, DAY_S);
+        let relay = world.start_relay(0);
+        world.expect_settled_within(3700).await;
+        relay.abort();
+        world.state().gateway.terms.drain(..2);
+        world.begin_term(22, DAY_S);
+        world.start_relay(0);
+        pass(3500).await;
+        assert_eq!(world.term(), 21);
+        world.expect_settled_within(200).await;
+    });
+}
+
+#[test]
+fn an_outage_does_not_count_towards_the_hour_of_a_refused_root() {
+    for is_mended in [true, false] {
+        play(DAY_S, async |world| {
+            let slot = world.put();
+            world.state().gateway.damaged.insert(format!("slots/{slot}"));
+            world.state().gateway.missigned.insert(slot);
+            world.begin_term(1, DAY_S);
+            world.begin_term(2, DAY_S);
+            world.start_relay(0);
+            pass(3700).await;
+            world.state().gateway.damaged.clear();
+            pass(3500).await;
+            assert_eq!(world.term(), 1);
+            if is_mended {
+                world.state().gateway.missigned.clear();
+            }
+            world.expect_within(200, "the handover is in", || world.term() == 2).await;
+            assert_eq!(world.unsettled().is_empty(), is_mended);
+        });
+    }
+}
