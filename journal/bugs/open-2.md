@@ -2,7 +2,7 @@
 
 **Showed.** A certificate quotes the block before its root's relay. With `depth` at `safe` or `latest` that block could be replaced after the store, and the batch was then invalid for good.
 
-**Fix.** A store always waits for finality, and those two values are refused. No other anchor would help. After a reorganisation a batch can be mined before its root, and is then either invalid for good or turns valid later.
+**Fix.** A store always waits for finality, and [those two values only give a warning](settlement-36.md). No other anchor would help. After a reorganisation a batch can be mined before its root, and is then either invalid for good or turns valid later.
 
 **Cost.** A store takes 13 to 19 minutes for everybody. On `anvil`, `--slots-in-an-epoch 1` shortens that.
 

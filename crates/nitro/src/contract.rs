@@ -30,6 +30,9 @@ const HISTORY_BLOCKS: u64 = 7200;
 const NO_CONTRACT: Failure =
     Failure::NotNow("the Ethereum node shows no settlement contract there");
 
+const UNLISTED: &str = "`gateway.nitro.earlier` omits a contract that this gateway has served; list it, \
+    or remove its file from `data_dir/nitro-contracts` if the chain never used it";
+
 const BEHIND: Failure = Failure::NotNow("the Ethereum node is behind");
 const NOT_FINAL: Failure =
     Failure::NotNow("the Ethereum node cannot show the batch's block as final");
@@ -57,6 +60,11 @@ struct Block {
     l1_block_number: Option<IgnoredAny>,
 }
 
+#[derive(Deserialize)]
+struct Log {
+    address: Address,
+}
+
 /// A contract that the chain used before its present one.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -75,8 +83,9 @@ pub struct Contract {
     pub address: Address,
     /// The contracts before it, in any order. It is `None` if the operator has not said whether there are any.
     pub earlier: Option<Vec<Earlier>>,
-    /// Whether the gateway may have served a contract that is neither this one nor in `earlier`.
-    pub has_unlisted: bool,
+    /// Whether the gateway has served a contract that is neither this one nor in `earlier`. It is `None`
+    /// if the gateway's notes have failed.
+    pub has_unlisted: Option<bool>,
 }
 
 pub(crate) fn unix_s() -> u64 {
@@ -87,9 +96,20 @@ fn at_hash(block: Hash) -> Value {
     json!({ "blockHash": Hex(block) })
 }
 
+/// Logs that an unlisted contract may hold `certificate` valid, and gives the answer for that.
+fn report_doubt(certificate: &NitroCertificate) -> Failure {
+    const WHY: &str = "another settlement contract may hold the batch valid; list all of the chain's \
+        earlier contracts in `gateway.nitro.earlier`, or set that to [] if it has had none";
+    tracing::error!(slot = certificate.proof.slot(), anchor = %Hex(certificate.anchor), "{WHY}");
+    Failure::NotNow(WHY)
+}
+
 impl Contract {
     /// Its newest term. It fails with a fallback if a batch that is posted now could not be valid.
     pub(crate) async fn open_term(&self) -> Result<NewestTerm, Failure> {
+        if self.has_unlisted == Some(true) {
+            return Err(Failure::Fallback(UNLISTED));
+        }
         let head = self.block(json!(Depth::Latest)).await?;
         if self.in_use_at(head.number.0) != self.address {
             return Err(Failure::Fallback("the new contract is not in use yet"));
@@ -141,7 +161,7 @@ impl Contract {
         let (slot, is_unposted) = (certificate.proof.slot(), block == Hash::default());
         // A poster reads its batch back before it posts it, and then names no block.
         if is_unposted && certificate.matches(self.receipt_at(slot, Depth::Finalized).await?) {
-            return self.takes_length(self.address, certificate).await;
+            return self.verdict_on_match(self.address, certificate).await;
         }
         // A node must show that it has the block, and not merely fail to object to its hash.
         let number = self.number_in_chain(block).await?;
@@ -236,16 +256,57 @@ impl Contract {
         receipt: Option<Receipt>,
         number: Option<u64>,
     ) -> Result<bool, Failure> {
-        if (self.earlier.is_none() || self.has_unlisted)
+        if certificate.matches(receipt) {
+            return self.verdict_on_match(address, certificate).await;
+        }
+        if self.may_have_unlisted()
             && receipt.is_none_or(|receipt| receipt.anchor != certificate.anchor)
             && self.may_be_anothers(certificate, number.ok_or(NOT_FINAL)?).await?
         {
-            const WHY: &str = "another settlement contract may hold the batch valid; list all of the chain's \
-                earlier contracts in `gateway.nitro.earlier`, or set that to [] if it has had none";
-            tracing::error!(slot = certificate.proof.slot(), anchor = %Hex(certificate.anchor), "{WHY}");
-            return Err(Failure::NotNow(WHY));
+            return Err(report_doubt(certificate));
         }
-        Ok(certificate.matches(receipt) && self.takes_length(address, certificate).await?)
+        Ok(false)
+    }
+
+    /// Whether `certificate`, which matches the receipt at `address`, is valid.
+    async fn verdict_on_match(
+        &self,
+        address: Address,
+        certificate: &NitroCertificate,
+    ) -> Result<bool, Failure> {
+        // The unlisted contract may have been in use at the batch's block, and have called it invalid.
+        if self.has_unlisted == Some(true) {
+            return Err(Failure::NotNow(UNLISTED));
+        }
+        match self.takes_length(address, certificate).await? {
+            // An older deployment that took the root in the same block has the same anchor, and allows any length.
+            false if self.may_have_unlisted() && !self.took_alone(address, certificate).await? => {
+                Err(report_doubt(certificate))
+            }
+            is_valid => Ok(is_valid),
+        }
+    }
+
+    /// Whether the logs show that only the contract at `address` took the root of `certificate` in the
+    /// block after its anchor. A node that has dropped them shows none.
+    async fn took_alone(
+        &self,
+        address: Address,
+        certificate: &NitroCertificate,
+    ) -> Result<bool, Failure> {
+        let Some(before) = self.number_in_chain(certificate.anchor).await? else {
+            return Ok(false);
+        };
+        let block = self.block(json!(format!("{:#x}", before + 1))).await?.hash;
+        let topics = abi::root_taken_topics(certificate.proof.slot()).map(Hex);
+        let filter = json!([{ "blockHash": block, "topics": topics }]);
+        let logs = self.ethereum.request::<Vec<Log>>("eth_getLogs", filter).await;
+        Ok(matches!(logs.as_deref(), Ok([log]) if log.address == address))
+    }
+
+    /// Whether the chain may have used a contract that the configuration does not name.
+    fn may_have_unlisted(&self) -> bool {
+        self.earlier.is_none() || self.has_unlisted != Some(false)
     }
 
     /// Whether the contract at `address`, whose receipt matches `certificate`, allows its batch's length.

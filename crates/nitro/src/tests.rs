@@ -77,7 +77,7 @@ impl Model {
             ethereum: Ethereum(Arc::new(self)),
             address: CONTRACT,
             earlier: None,
-            has_unlisted: false,
+            has_unlisted: Some(false),
         }
     }
 
@@ -193,6 +193,8 @@ impl Transport for PrunedNode {
 struct WholeWords {
     certificate: NitroCertificate,
     is_taken: bool,
+    /// The contracts that its logs show to have taken that root in one block.
+    takers: Vec<Hex<20>>,
 }
 
 impl Transport for WholeWords {
@@ -201,6 +203,11 @@ impl Transport for WholeWords {
         method: &'static str,
         parameters: Value,
     ) -> Pin<Box<dyn Future<Output = Result<Value, EthereumError>> + Send>> {
+        if method == "eth_getLogs" {
+            let logs =
+                Value::from_iter(self.takers.iter().map(|taker| json!({ "address": taker })));
+            return Box::pin(async { Ok(logs) });
+        }
         let NitroCertificate { anchor, proof } = &self.certificate;
         let asks = |call| parameters[0]["data"] == json!(Data(call));
         let answer = if asks(abi::receipt(proof.slot())) {
@@ -392,13 +399,45 @@ async fn nothing_is_stored_or_judged_on_an_arbitrum_chain() {
 
 #[tokio::test]
 async fn each_deployment_decides_on_a_batch_of_whole_words() {
-    let certificate = NitroCertificate { anchor: [2; 32], proof: proof_of(vec![1; 64].into()) };
+    let certificate = NitroCertificate { anchor: [9; 32], proof: proof_of(vec![1; 64].into()) };
     for is_taken in [true, false] {
-        let node = WholeWords { certificate: certificate.clone(), is_taken };
+        let node =
+            WholeWords { certificate: certificate.clone(), is_taken, takers: vec![CONTRACT] };
         let contract = Contract { ethereum: Ethereum(Arc::new(node)), ..settled().contract() };
         assert_eq!(contract.judge(&certificate, [9; 32]).await, Ok(is_taken));
         assert_eq!(contract.judge_now(&certificate).await, Ok(is_taken));
     }
+}
+
+async fn assert_unjudged(contract: &Contract, certificate: &NitroCertificate) {
+    for judged in [
+        contract.judge(certificate, [9; 32]).await,
+        contract.judge(certificate, [0; 32]).await,
+        contract.judge_now(certificate).await,
+    ] {
+        assert!(matches!(judged, Err(Failure::NotNow(_))), "{judged:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_shared_anchor_empties_no_batch_of_an_unlisted_contract() {
+    let certificate = NitroCertificate { anchor: [9; 32], proof: proof_of(vec![1; 64].into()) };
+    for takers in [vec![CONTRACT, Hex([3; 20])], vec![]] {
+        let node = WholeWords { certificate: certificate.clone(), is_taken: false, takers };
+        let contract = Contract { ethereum: Ethereum(Arc::new(node)), ..settled().contract() };
+        assert_unjudged(&contract, &certificate).await;
+        let stale = Contract { earlier: Some(Vec::new()), has_unlisted: Some(true), ..contract };
+        assert_unjudged(&stale, &certificate).await;
+    }
+}
+
+#[tokio::test]
+async fn nothing_is_valid_or_stored_while_a_served_contract_is_unlisted() {
+    let contract = Contract { has_unlisted: Some(true), ..settled().contract() };
+    assert_unjudged(&contract, &NitroCertificate { anchor: [2; 32], proof: proof() }).await;
+    let writer = Writer::new(1000, SLOT);
+    let stored = writer.answer(&settled(), &contract, &client(), Write::Store(BATCH), None).await;
+    assert!(matches!(stored, Err(Failure::Fallback(_))), "{stored:?}");
 }
 
 #[tokio::test]

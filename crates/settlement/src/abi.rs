@@ -113,8 +113,13 @@ pub fn may_have_taken_root(bloom: &[u8; 256], slot: u64) -> bool {
         let bit = usize::from(u16::from_be_bytes(*pair) % 2048);
         bloom[255 - bit / 8] & (1 << (bit % 8)) != 0
     };
-    let topics = [keccak(&[b"RootTaken(uint64,bytes32,bytes32)"]), word(slot)];
+    let topics = root_taken_topics(slot);
     topics.iter().all(|topic| keccak(&[topic]).as_chunks().0[..3].iter().all(has_bit))
+}
+
+/// The first topics of the log that a contract makes when it takes the root of `slot`.
+pub fn root_taken_topics(slot: u64) -> [Hash; 2] {
+    [keccak(&[b"RootTaken(uint64,bytes32,bytes32)"]), word(slot)]
 }
 
 enum Argument<'a> {

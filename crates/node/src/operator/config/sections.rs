@@ -251,13 +251,17 @@ pub struct Nitro {
     pub depth: Depth,
 }
 
-/// What a Nitro store waits for. Any lesser depth is refused, since a replaced block would lose its batch.
+/// What a Nitro store is asked to wait for. It always waits for finality, since a replaced block would lose its batch.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Depth {
     /// The batch's root is in a final block.
     #[default]
     Finalized,
+    /// Counts as `finalized`, with a warning.
+    Safe,
+    /// Counts as `finalized`, with a warning.
+    Latest,
 }
 
 impl Nitro {
@@ -266,10 +270,17 @@ impl Nitro {
         let ethereum = Ethereum::new(self.ethereum.expose())
             .map_err(|error| InvalidSetting::new("gateway.nitro.ethereum", error))?;
         let folder = data_dir.join("nitro-contracts");
-        let has_unlisted = self.has_unlisted(&folder).unwrap_or_else(|error| {
-            tracing::error!(%error, "cannot note the Nitro contract in `data_dir`");
-            true
-        });
+        let has_unlisted = self
+            .has_unlisted(&folder)
+            .inspect_err(|error| {
+                tracing::error!(%error, "cannot note the Nitro contract in `data_dir`");
+            })
+            .ok();
+        if !matches!(self.depth, Depth::Finalized) {
+            tracing::warn!(
+                "`gateway.nitro.depth` has no effect: a store always waits for finality"
+            );
+        }
         Ok(Contract {
             ethereum,
             address: self.contract,
@@ -282,9 +293,11 @@ impl Nitro {
     fn has_unlisted(&self, folder: &Path) -> io::Result<bool> {
         let (folder, present) = (RealFolder::open(folder)?, self.contract.to_string());
         let mut used = folder.list()?;
-        if !used.contains(&present) {
-            folder.replace(&present, "draft", &[])?;
-        }
+        let noted = if used.contains(&present) {
+            Ok(())
+        } else {
+            folder.replace(&present, "draft", &[]).map(drop)
+        };
         let listed = self.earlier.iter().flatten().map(|earlier| earlier.contract.to_string());
         let listed = Vec::from_iter(listed.chain([present, "draft".into()]));
         used.retain(|contract| !listed.contains(contract));
@@ -294,7 +307,7 @@ impl Nitro {
                 "`gateway.nitro.earlier` omits a contract that this gateway has served"
             );
         }
-        Ok(!used.is_empty())
+        if used.is_empty() { noted.map(|()| false) } else { Ok(true) }
     }
 }
 
