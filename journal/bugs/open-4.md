@@ -4,7 +4,7 @@
 
 **Cause.** Sources gave only parts of blobs.
 
-**Fix.** `/v1/history` has the parts `root`, `listings` and `handover`. A gateway asks for one when a client needs it, or when its archive's rounds find it damaged, and archives it. A certificate must be signed by a term that the gateway's own chain has named, and listings must have its root. A slot gets 410 only once every source says that it lacks it, and 503 until then, since a relay gives up at a 410.
+**Fix.** `/v1/history` has the parts `root`, `listings` and `handover`. A gateway asks for one when a client needs it, or when its archive's rounds find it damaged, and archives it. A certificate must be signed by a term that the gateway's own chain has named, and listings must have its root. A slot gets 410 only once every source says that it lacks it, and 503 until then ([for an hour at most](settlement-40.md)), since a relay gives up at a 410.
 
 **Open** for a term that expired before the gateway was told of it. Anybody can make up a term, even one that hands over to a true one, so nothing vouches for it. A fix needs the consensus client to supply old terms, as it does old decisions.
 

@@ -21,6 +21,7 @@ mod gathering;
 mod puts;
 mod repair;
 mod status;
+mod waits;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -37,6 +38,7 @@ use self::fetching::FETCHES_MAX;
 use self::puts::Puts;
 use self::repair::Check;
 pub use self::status::Status;
+use self::waits::Waits;
 use crate::desk::Desk;
 use crate::share::Topic;
 
@@ -75,6 +77,7 @@ pub struct Collector {
     checks: Mutex<BTreeMap<Object, Check>>,
     status: Mutex<Status>,
     fetches: Semaphore,
+    waits: Mutex<Waits>,
 }
 
 /// An object under `settlement/`.
@@ -107,9 +110,9 @@ impl Object {
 impl Collector {
     /// The collector that keeps the shares of `desk` in the archive of `gateway`.
     pub fn new(desk: Arc<Desk>, gateway: Arc<Gateway>) -> Arc<Self> {
-        let (puts, certificates, checks, status) = Default::default();
+        let (puts, certificates, checks, status, waits) = Default::default();
         let fetches = Semaphore::new(FETCHES_MAX);
-        Arc::new(Self { desk, gateway, puts, certificates, checks, status, fetches })
+        Arc::new(Self { desk, gateway, puts, certificates, checks, status, fetches, waits })
     }
 
     /// The term with this `number`, or else that of the latest decision.
@@ -134,7 +137,7 @@ impl Collector {
         if self.term(Some(before)).await.is_ok() {
             return Ok(Some(before));
         }
-        let mut known = self.archive().annexed_in("terms").await?;
+        let mut known = self.gateway.ledger.annexed_in("terms").await?;
         known.extend(self.desk.rosters().iter().map(|roster| roster.term.number));
         Ok(known.range(..number).next_back().copied())
     }
@@ -264,7 +267,7 @@ impl Collector {
         object: Object,
         decode: fn(&[u8]) -> Result<T, Malformed>,
     ) -> Result<Option<T>, ArchiveError> {
-        let found = match self.archive().annexed(&object.name()).await {
+        let found = match self.gateway.ledger.annexed(&object.name()).await {
             Ok(bytes) => decode(&bytes).map(Some).map_err(|Malformed| ArchiveError::Damaged),
             Err(ArchiveError::Missing) => Ok(None),
             Err(error) => Err(error),

@@ -7,6 +7,7 @@
 //! the chain skipped a slot which has one, is refused. It is the ledger that may be wrong, though, if
 //! another gateway was misled. So the slot is then *disputed*, until the client bears the ledger out.
 
+mod absences;
 mod backfill;
 mod columns;
 mod copies;

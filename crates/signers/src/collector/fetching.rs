@@ -80,7 +80,7 @@ impl Collector {
         lacking: Lacking,
         check: impl Fn(&[u8]) -> Option<T> + Clone + Send + Sync + 'static,
     ) -> Result<T, Lacking> {
-        // A relay gives up a root that has been missed, so it must not be told that while a source is down.
+        // A relay gives up a root that has been missed, so a source that is down gets time to return.
         let unanswered = if lacking == Lacking::Missed { Lacking::Sources } else { lacking };
         let ask = async {
             let (sources, _turn) = (&self.gateway.ledger.sources, self.fetches.acquire().await);
@@ -93,7 +93,10 @@ impl Collector {
             }
         };
         let limit = if lacking == Lacking::NotYet { RECENT_FETCHED_WITHIN } else { FETCHED_WITHIN };
-        let (found, bytes) = timeout(limit, Box::pin(ask)).await.unwrap_or(Err(unanswered))?;
+        let (found, bytes) = match timeout(limit, Box::pin(ask)).await.unwrap_or(Err(unanswered)) {
+            Err(Lacking::Sources) if !self.waits.lock().goes_on(number) => return Err(lacking),
+            fetched => fetched?,
+        };
         // If this fails, the archive reports it, and the next request fetches the object again.
         _ = self.archive().annex(&annex.name(number), &bytes).await;
         Ok(found)
@@ -104,7 +107,7 @@ impl Collector {
         if let Some(roster) = self.desk.roster_of(slot) {
             return Ok(Some(roster.term));
         }
-        let numbers = Vec::from_iter(self.archive().annexed_in("terms").await?);
+        let numbers = Vec::from_iter(self.gateway.ledger.annexed_in("terms").await?);
         let (mut rest, mut found) = (&numbers[..], None);
         while let (before, [middle, after @ ..]) = rest.split_at(rest.len() / 2) {
             let term = self.term(Some(*middle)).await?;

@@ -166,7 +166,7 @@ impl Collector {
     fn forget(&self, object: Object) {
         self.checks.lock().remove(&object);
         self.certificates.lock().remove(&object);
-        self.puts.lock().noted.remove(&object);
+        self.puts.lock().forget(object);
     }
 
     /// Writes `object` if that is needed and possible, unless something fails.
@@ -188,7 +188,7 @@ impl Collector {
                     return Some(Found::Nothing);
                 }
                 self.puts.lock().noted.insert(object);
-                let is_sound = self.archive().annexed(&object.name()).await.is_ok();
+                let is_sound = self.gateway.ledger.annexed(&object.name()).await.is_ok();
                 (is_sound, (!is_sound).then(Vec::new))
             }
         };

@@ -34,7 +34,7 @@ impl Annex {
 
 impl Archive {
     /// Reads `settlement/NAME`.
-    pub async fn annexed(&self, name: &str) -> Result<Bytes> {
+    pub(in crate::retrieval) async fn annexed(&self, name: &str) -> Result<Bytes> {
         let name = format!("settlement/{name}");
         let object = self.read(&name).await;
         if object == Err(ArchiveError::Damaged) {
@@ -60,7 +60,7 @@ impl Archive {
     }
 
     /// The numbers that name the objects in `settlement/FOLDER`.
-    pub async fn annexed_in(&self, folder: &str) -> Result<BTreeSet<u64>> {
+    pub(in crate::retrieval) async fn annexed_in(&self, folder: &str) -> Result<BTreeSet<u64>> {
         let numbers = self.slots_in(&format!("settlement/{folder}")).try_collect().await;
         if self.is_foreign() { Err(ArchiveError::Unreachable) } else { numbers }
     }

@@ -22,7 +22,7 @@ impl Finder {
             Part::Manifest => SignedManifest::from(archive.evidence(slot).await?).encode().into(),
             Part::Segment(number) => self.archived_segment(party, slot, number).await?,
             Part::Column(number) => self.archived_column(party, slot, number).await?,
-            Part::Annex(annex) => archive.annexed(&annex.name(slot)).await?,
+            Part::Annex(annex) => self.ledger.annexed(&annex.name(slot)).await?,
             Part::Table => match archive.table(slot).await {
                 Ok(table) if !self.has_false_header(slot, &table).await => table,
                 _ => self.table_from_segment(party, slot).await?,
