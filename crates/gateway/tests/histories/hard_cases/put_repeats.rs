@@ -239,3 +239,27 @@ async fn a_queued_put_outlasts_its_data_dir() {
         demand(is_control, status.is_some(), "an acknowledged put is unknown");
     }
 }
+
+#[tokio::test(start_paused = true)]
+#[ignore = "known bug puts-20: BROKEN: it has 2 copies"]
+async fn a_folder_from_amid_a_slots_offers_leads_to_no_second_copy() {
+    for is_control in [true, false] {
+        let (world, shelf, files) = world_and_files().await;
+        let late = Setup { decisions_late: 2 * SLOT, ..USUAL };
+        let running = world.start(&shelf, late);
+        sleep(5 * SLOT).await;
+        assert!(timeout(SECOND, running.put(&other())).await.is_err());
+        let copy = files.copy();
+        assert!(timeout(SECOND, running.put(&batch())).await.is_err());
+        drop(running);
+        if !is_control {
+            files.restore(copy);
+        }
+        let running = world.start(&shelf, late);
+        sleep(SLOT).await;
+        running.put(&batch()).await;
+        sleep(3 * SLOT).await;
+        let copies = world.chain.truth().published[&batch().digest];
+        demand(is_control, copies == 1, format!("it has {copies} copies"));
+    }
+}
