@@ -35,7 +35,8 @@ for lie, expected, decision in lies:
     status, why = gateway.ask("/chain/v1/decisions", decision)
     check(status == expected, f"told that {lie}, it says {status}: {why}")
 time.sleep(2)
-check(before == {path: path.read_bytes() for path in objects(gateway)}, "the archive is as it was")
+after = {path: path.read_bytes() for path in objects(gateway) if path.parent.name != "disputes"}
+check(before == after, "the archive is as it was, but for the gateway's note of the dispute")
 
 check(gateway.ask("/chain/v1/decisions", unrecorded)[0] == 200, "the truth is still taken")
 status, why = fleet.nodes[0].ask("/chain/v1/decisions", {**unrecorded, "previous": None})
