@@ -63,7 +63,8 @@ class Evm:
 
     def transact(self, contract: str | None, data: str) -> Json:
         transaction = {"from": self.rpc("eth_accounts")[0], "to": contract, "data": data, "gas": hex(5_000_000)}
-        receipt = self.rpc("eth_sendTransactionSync", transaction)
+        sent = self.rpc("eth_sendTransaction", transaction)
+        receipt = wait_for("the transaction is mined", lambda: self.rpc("eth_getTransactionReceipt", sent))
         return receipt if receipt["status"] == "0x1" else sys.exit(f"FAILED: a transaction was reverted: {receipt}")
 
     def view(self, contract: str, signature: str, *values: Any) -> bytes:
