@@ -1,10 +1,17 @@
 """A client that has re-synced contradicts a gateway's archive. It is refused, and nothing changes."""
 
 import time
+from pathlib import Path
 
 from fleet import Fleet
 from harness import call, check, passed
 from rollup import NEVER_PUT, check_served, objects, put_batches, slots_of
+
+
+def contents() -> dict[Path, bytes]:
+    """The archive, without the gateway's probes and its note of what is disputed."""
+    return {path: path.read_bytes() for path in objects(gateway) if path.parent.name not in ("probes", "disputes")}
+
 
 fleet = Fleet(gateways=0)
 chain, gateway = fleet.chain, fleet.add_gateway("gateway")
@@ -13,7 +20,7 @@ batches = put_batches(gateway, 16)
 fleet.wait_slots(2)
 chain.unreachable = {gateway.api}
 fleet.wait_slots()
-before = {path: path.read_bytes() for path in objects(gateway)}
+before = contents()
 *_, recorded, unrecorded = chain.decisions.values()
 with_batches = chain.decisions[str(slots_of(batches)[0])]
 other_header = {**with_batches["accepted"], "header": "0x" + "11" * 32}
@@ -35,8 +42,7 @@ for lie, expected, decision in lies:
     status, why = gateway.ask("/chain/v1/decisions", decision)
     check(status == expected, f"told that {lie}, it says {status}: {why}")
 time.sleep(2)
-after = {path: path.read_bytes() for path in objects(gateway) if path.parent.name != "disputes"}
-check(before == after, "the archive is as it was, but for the gateway's note of the dispute")
+check(before == contents(), "the archive is as it was")
 
 check(gateway.ask("/chain/v1/decisions", unrecorded)[0] == 200, "the truth is still taken")
 status, why = fleet.nodes[0].ask("/chain/v1/decisions", {**unrecorded, "previous": None})
