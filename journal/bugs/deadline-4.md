@@ -1,14 +1,15 @@
-# deadline-4: the chain's own blobs and payloads ignored the fallback size
+# deadline-4: the chain's own blobs and payloads ignore the fallback size
 
-**Showed.** After a slot without a blob, a builder whose limit was 5,000 bytes signed a blob of 20,000 from its consensus client (real). Deniers can take every such slot, so a chain that always had long data would have no blob for as long as they liked (derived).
+**Showed.** After a slot without a blob, a builder whose limit was 5,000 bytes signed a blob of 20,000 from its consensus client (real). Deniers can take every such slot (derived).
 
-**Cause.** Only the queue of gateways' payloads knew the limit.
+**Cause.** Only the queue of gateways' payloads knows the limit.
 
-**Fix.** Both routes answer 409 with `bytes_max`, and the slot stays open for shorter data, or else goes to the rollups. It is not 413, which tells a client that no blob can ever take the data:
-`examples/bft-chain` would have set the file aside for good. A blob that is signed or sealed stands if the limit falls afterwards, so a repeat still gets its header.
+**Tried and undone.** 528b671c answered longer data with 409. A chain that accepts only its own long blob then had none in all 16 slots after one mishap, with no attacker (real, found by a tester). Each refusal was the next failure. That is worse than this bug, which takes an attack, and which a chain avoids by posting less.
 
-**Test.** `own_blob_keeps_to_the_fallback` and `own_payload_keeps_to_the_fallback` in `crates/builder/src/own_blobs.rs`.
+**Rejected.** Letting long data through after a refused turn has failed. Builders who take turns would each refuse once, so one mishap would still cost a whole round (by reading).
 
-**Cost.** Long data also waits a turn after a slot that failed by mishap. The example chain keeps its files in order and does not split them, so under a lasting attack a long file holds up the later ones. Its blocks have rollups' blobs meanwhile.
+**Still open.** A builder cannot tell whether its chain would accept another blob.
+
+**Test.** `own_blob_keeps_to_the_fallback` in `crates/builder/src/own_blobs.rs`, which is expected to fail.
 
 **Found by.** An independent check, by reading.

@@ -17,7 +17,6 @@ use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
-use larkspur_text::json::Decimal;
 use larkspur_wire::PublicKey;
 use parking_lot::Mutex;
 use serde_json::json;
@@ -38,7 +37,6 @@ pub struct Problem {
     status: StatusCode,
     message: String,
     retry_after: Duration,
-    bytes_max: Option<usize>,
 }
 
 /// The message of a [`Problem`], among the extensions of its response.
@@ -48,7 +46,7 @@ pub struct Message(pub String);
 impl Problem {
     /// A problem with this `status`.
     pub fn new(status: StatusCode, message: impl Display) -> Self {
-        Self { status, message: message.to_string(), retry_after: RETRY_AFTER, bytes_max: None }
+        Self { status, message: message.to_string(), retry_after: RETRY_AFTER }
     }
 
     /// A problem with the status 400.
@@ -60,20 +58,12 @@ impl Problem {
     pub fn retry_after(self, retry_after: Duration) -> Self {
         Self { retry_after, ..self }
     }
-
-    /// Adds the field `bytes_max`, which tells the client how long a body would be taken.
-    pub fn bytes_max(self, bytes: usize) -> Self {
-        Self { bytes_max: Some(bytes), ..self }
-    }
 }
 
 impl IntoResponse for Problem {
     fn into_response(self) -> Response {
-        let Self { status, message, retry_after, bytes_max } = self;
-        let mut body = Json(json!({ "code": status.as_u16(), "message": message }));
-        if let Some(bytes) = bytes_max {
-            body["bytes_max"] = json!(Decimal(bytes));
-        }
+        let Self { status, message, retry_after } = self;
+        let body = Json(json!({ "code": status.as_u16(), "message": message }));
         let advice = match status {
             StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE => {
                 Some([(header::RETRY_AFTER, retry_after.as_secs_f64().ceil().to_string())])

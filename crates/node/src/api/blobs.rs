@@ -100,12 +100,6 @@ impl<'a> Turn<'a> {
     ) -> Result<T, Problem> {
         let outcome = timeout(self.info.start.since(system_time()), step).await;
         let outcome = outcome.unwrap_or(Err(BlobRefusal::Closed));
-        outcome.map_err(|refusal| {
-            let problem = Problem::new(StatusCode::CONFLICT, refusal);
-            match refusal {
-                BlobRefusal::KeptSmall { bytes_max } => problem.bytes_max(bytes_max),
-                _ => problem,
-            }
-        })
+        outcome.map_err(|refusal| Problem::new(StatusCode::CONFLICT, refusal))
     }
 }
