@@ -63,7 +63,7 @@ impl Writer {
         mut held: Option<Claim>,
     ) -> Result<Value, Failure> {
         let batch = match write {
-            Write::MaxSize => return Ok(json!({ "maxSize": self.bytes_max_now() })),
+            Write::MaxSize => return Ok(json!({ "maxSize": self.bytes_max_for(client) })),
             Write::Start(start) if start.total_bytes > self.bytes_max as u64 => {
                 return Err(self.refuse_length(start.total_bytes));
             }
@@ -144,6 +144,12 @@ impl Writer {
             .ok_or(UNPROVABLE)
     }
 
+    /// The limit that `client` is told. No batch may be longer than its whole quota.
+    fn bytes_max_for(&self, client: &Client) -> usize {
+        let quota = client.quota.as_ref().and_then(|quota| usize::try_from(quota.bytes()).ok());
+        self.bytes_max_now().min(quota.map_or(usize::MAX, less_overhead))
+    }
+
     fn bytes_max_now(&self) -> usize {
         let (bytes, until) = *self.shortened.lock();
         if Instant::now() < until { bytes } else { self.bytes_max }
@@ -155,7 +161,7 @@ impl Writer {
         if length <= (self.bytes_max + OVERHEAD_BYTES) as u64
             && self.bytes_max_now() == self.bytes_max
         {
-            let bytes = self.bytes_max - OVERHEAD_BYTES.min(self.bytes_max / 2);
+            let bytes = less_overhead(self.bytes_max);
             *self.shortened.lock() = (bytes, Instant::now() + SHORT_FOR);
         }
         Failure::TooLarge
@@ -169,6 +175,7 @@ impl Writer {
                 *self.shortened.lock() = (length.div_ceil(2), Instant::now() + SHORT_FOR);
                 Failure::TooLarge
             }
+            PutRefusal::OverQuota(_) => Failure::TooLarge,
             PutRefusal::Stuck | PutRefusal::NoBuilder | PutRefusal::NoSlot | PutRefusal::Late => {
                 tracing::warn!(%refusal, "told a Nitro poster to fall back");
                 Failure::Fallback("the network is taking no payloads")
@@ -176,6 +183,11 @@ impl Writer {
             _ => Failure::Put(refusal),
         }
     }
+}
+
+/// The limit under which Nitro's batches have at most so many `bytes`.
+fn less_overhead(bytes: usize) -> usize {
+    bytes - OVERHEAD_BYTES.min(bytes / 2)
 }
 
 /// Fails for a batch that could not be defended in a dispute. Nitro's replay reads 32 bytes at a time
@@ -224,6 +236,17 @@ mod tests {
         assert_eq!(writer.bytes_max_now(), 5 << 20);
         tokio::time::advance(SHORT_FOR).await;
         assert_eq!(writer.bytes_max_now(), BATCH_BYTES_MAX);
+    }
+
+    #[test]
+    fn a_quota_shortens_only_its_own_batches() {
+        let writer = Writer::new(50_000, Duration::from_secs(12));
+        let quota = larkspur_gateway::Quota::new(10_000, Duration::from_hours(1));
+        let party = larkspur_http::Party::Key([1; 32]);
+        let client = Client { party, name: String::new(), quota: Some(quota.into()) };
+        assert_eq!(writer.refuse(PutRefusal::OverQuota(10_000), 12_000), Failure::TooLarge);
+        assert_eq!(writer.bytes_max_for(&client), 10_000 - OVERHEAD_BYTES);
+        assert_eq!(writer.bytes_max_for(&Client { quota: None, ..client }), 50_000);
     }
 
     #[test]
