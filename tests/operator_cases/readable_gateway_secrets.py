@@ -16,10 +16,11 @@ config.write_text(config.read_text().replace("gateway.open = true", clients))
 
 def check_refused(name: str) -> None:
     (folder / name).chmod(0o644)
-    command = [LARKSPURD, "gateway", "--config", config.name]
-    ended = subprocess.run(command, cwd=folder, capture_output=True, text=True, timeout=60, check=False)
-    said = ended.stdout + ended.stderr
-    check(ended.returncode == 2 and name in said and "chmod o-rw" in said, f"{name} is refused with mode 644")
+    for verb in ("gateway", "doctor"):
+        command = [LARKSPURD, verb, "--config", config.name]
+        ended = subprocess.run(command, cwd=folder, capture_output=True, text=True, timeout=60, check=False)
+        said = ended.stdout + ended.stderr
+        check(ended.returncode == 2 and name in said and "chmod o-rw" in said, f"{verb} refuses {name} with mode 644")
     (folder / name).chmod(0o440)
 
 

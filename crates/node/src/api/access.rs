@@ -69,6 +69,20 @@ impl ApiKeys {
         }
     }
 
+    /// Revokes every key but the `listed` ones. A client whose key is unknown is matched by its name.
+    pub fn retain(&mut self, listed: &[(&str, Option<[u8; 32]>)]) {
+        self.clients.retain(|party, (client, _)| {
+            let is_listed = listed.iter().any(|(name, key)| {
+                key.as_ref().map_or(client.name == *name, |key| holder(key) == *party)
+            });
+            if !is_listed {
+                tracing::info!(client = client.name, "an API key is revoked");
+            }
+            is_listed
+        });
+        self.secrets.retain(|key| self.clients.contains_key(&holder(key)));
+    }
+
     /// `client` with its present name and quota, unless its key has been revoked.
     pub fn renew(&self, client: &Client) -> Option<Client> {
         if !self.is_open {

@@ -15,7 +15,7 @@ use larkspur_wire::PublicKey;
 use parking_lot::RwLock;
 use tokio_rustls::TlsAcceptor;
 
-use super::config::{Builder, Config, Gateway, Http, Tls};
+use super::config::{Builder, Chain, Config, Gateway, Http, Tls};
 use super::{files, reload};
 use crate::api::access::ApiKeys;
 use crate::error::InvalidSetting;
@@ -52,7 +52,13 @@ pub(super) fn api_keys(config: &Config) -> Result<Arc<RwLock<ApiKeys>>, InvalidS
         reload::register(config, "gateway.clients", move |new| {
             let gateway = Gateway { enabled: true, ..new.gateway.clone() };
             // No key at all is no mistake here: it lets nobody in who was not before.
-            let listed = read_api_keys(&gateway, &http)?;
+            let listed = read_api_keys(&gateway, &http).inspect_err(|_| {
+                // A mistake in one entry must not keep a leaked key in force.
+                let kept = Vec::from_iter(gateway.clients.iter().map(|client| {
+                    (client.name.as_str(), files::read_secret(&client.key_file).ok())
+                }));
+                keys.write().retain(&kept);
+            })?;
             keys.write().replace(listed);
             Ok(())
         });
@@ -87,6 +93,22 @@ fn read_api_keys(gateway: &Gateway, http: &Http) -> Result<ApiKeys, InvalidSetti
         }
     }
     Ok(keys)
+}
+
+/// Fails if every user has access to a secret of `config`. A file that cannot be seen passes, since
+/// it may be for the service's eyes only.
+pub(super) fn check_secrets(config: &Config) -> Result<(), InvalidSetting> {
+    let mut secrets = Vec::new();
+    if let Chain::JwtSecretFile(file) = &config.chain {
+        secrets.push(("chain.jwt_secret_file", file));
+    }
+    secrets.extend(config.http.tls.iter().map(|tls| ("http.tls", &tls.key_file)));
+    let clients = config.gateway.clients.iter();
+    secrets.extend(clients.map(|client| ("gateway.clients", &client.key_file)));
+    for (key, file) in secrets.into_iter().filter(|(_, file)| file.exists()) {
+        files::unexposed(file).map_err(|error| InvalidSetting::new(key, error))?;
+    }
+    Ok(())
 }
 
 /// The gateways whose offers a builder takes at `address`.

@@ -1,7 +1,8 @@
 //! Taking up some settings anew on SIGHUP, without a restart.
 //!
 //! Each part that can change while the process runs registers here. A file or a setting that is
-//! wrong changes nothing: the log names it, and what was in force stays so.
+//! wrong changes nothing: the log names it, and what was in force stays so. Only an API key that is no
+//! longer listed is revoked even then.
 
 use std::path::PathBuf;
 
