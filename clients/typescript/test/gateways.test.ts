@@ -83,3 +83,20 @@ test("a forged proof is passed over", async (t) => {
   const both = new Gateways([forger, await always(t, 200, JSON.stringify(base.proof))]);
   assert.deepEqual(await both.verify(commitment, trust), commitment);
 });
+
+test("a silent gateway is given up three minutes after another has failed", async (t) => {
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  t.mock.method(globalThis, "fetch", async (url: URL, { signal }: RequestInit) => {
+    if (url.port === "1") return new Response(null, { status: 503 });
+    return new Promise((_, reject) => signal!.addEventListener("abort", () => reject(signal!.reason)));
+  });
+  const gateways = new Gateways([1, 2].map((port) => new Api(new URL(`http://127.0.0.1:${port}`))));
+  let failure = "";
+  gateways.put(payload).catch((error) => (failure = String(error)));
+  for (const ms of [0, 179_000, 1000]) {
+    assert.equal(failure, "");
+    t.mock.timers.tick(ms);
+    await new Promise(setImmediate);
+  }
+  assert.match(failure, /within the timeout/);
+});

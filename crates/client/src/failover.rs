@@ -160,8 +160,9 @@ impl Gateways {
                     sender.send((index, call(&gateway, &progress), progress))
                 });
             }
-            let Ok((index, answer, progress)) = answers.recv_timeout(patience) else {
-                if let Some(index) = race.end_stalled(patience) {
+            let wait = race.wait(patience);
+            let Ok((index, answer, progress)) = answers.recv_timeout(wait) else {
+                if let Some(index) = race.end_stalled(wait) {
                     errors.push(self.all[index].unreachable("its answer has stalled".into()));
                 }
                 let pace = race.review();

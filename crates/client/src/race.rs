@@ -54,11 +54,17 @@ pub(crate) struct Race {
     /// The gateways that have yet to be called, in order, each with its pace and length if it was set aside.
     waiting: Vec<(usize, Option<(usize, u64)>)>,
     running: BTreeMap<usize, Call>,
+    /// Whether a call has failed. That gateway may be back by now, so a hung one must not hold the caller.
+    has_failure: bool,
 }
 
 impl Race {
     pub fn new(gateways: impl Iterator<Item = usize>) -> Self {
-        Self { waiting: gateways.map(|index| (index, None)).collect(), running: BTreeMap::new() }
+        Self {
+            waiting: gateways.map(|index| (index, None)).collect(),
+            running: BTreeMap::new(),
+            has_failure: false,
+        }
     }
 
     /// The next gateway to call, if the fastest download has this `pace`.
@@ -72,19 +78,30 @@ impl Race {
     /// Notes that a call has failed, and says whether that counts. It does not if it had been set aside.
     pub fn fail(&mut self, index: usize, progress: &Progress) -> bool {
         let is_it = |call: &Call| Arc::ptr_eq(&call.progress.0, &progress.0);
-        self.running.get(&index).is_some_and(is_it) && self.running.remove(&index).is_some()
+        let counts =
+            self.running.get(&index).is_some_and(is_it) && self.running.remove(&index).is_some();
+        self.has_failure |= counts;
+        counts
+    }
+
+    /// How long to wait for an answer: `patience`, unless a call would stall before that.
+    pub fn wait(&self, patience: Duration) -> Duration {
+        let left = self.running.values().map(|call| TIMEOUT.saturating_sub(call.idle));
+        left.filter(|left| !left.is_zero()).fold(patience, Duration::min)
     }
 
     /// Ends a call whose answer has begun and then stood still for too long, and gives its gateway. It comes
-    /// before each review, with the time `waited` since the last.
+    /// before each review, with the time `waited` since the last. After a failure, one that has not begun counts too.
     pub fn end_stalled(&mut self, waited: Duration) -> Option<usize> {
         for call in self.running.values_mut() {
             let Received { bytes, length } = &*call.progress.0;
             let bytes = length.get().map(|_| bytes.load(Relaxed));
-            let is_idle = std::mem::replace(&mut call.seen, bytes) == bytes && bytes.is_some();
+            let is_idle = std::mem::replace(&mut call.seen, bytes) == bytes
+                && (bytes.is_some() || self.has_failure);
             call.idle = if is_idle { call.idle + waited } else { Duration::ZERO };
         }
         let (&index, _) = self.running.iter().find(|(_, call)| call.idle >= TIMEOUT)?;
+        self.has_failure = true;
         self.running.remove(&index).map(|_| index)
     }
 
@@ -164,6 +181,18 @@ mod tests {
             race.end_stalled(TIMEOUT / 2)
         });
         assert_eq!(ended, [None, None, Some(1), None]);
+    }
+
+    #[test]
+    fn a_silent_call_ends_after_anothers_failure() {
+        let mut race = Race::new(0..2);
+        let [failed, _silent] = [(); 2].map(|()| race.next(0).unwrap().1);
+        assert!(race.fail(0, &failed));
+        let steps = [(); 3].map(|()| {
+            let wait = race.wait(Duration::from_secs(70));
+            (wait.as_secs(), race.end_stalled(wait))
+        });
+        assert_eq!(steps, [(70, None), (70, None), (40, Some(1))]);
     }
 
     #[test]

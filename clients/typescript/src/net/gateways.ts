@@ -13,6 +13,8 @@ import { follow } from "./stream.js";
 const READ_PATIENCE_MS = 3000;
 /** The same for a put. By default a gateway has given it up by then, so two seldom publish it. */
 const PUT_PATIENCE_MS = 70_000;
+/** How long an answer may take to begin once another gateway has failed, which may be back by then. */
+const SILENCE_MS = 180_000;
 
 /** Every gateway has failed a call. `errors` has what each gave. */
 export class GatewaysFailed extends AggregateError {
@@ -68,18 +70,30 @@ export class Gateways {
     const race = new Race(this.all.map((_, turn) => (this.preferred + turn) % this.all.length));
     const errors: unknown[] = [];
     let timer: ReturnType<typeof setTimeout> | undefined;
+    let silence: typeof timer;
+    const endSilentCalls = () => {
+      for (const call of race.running) {
+        if (call.received === 0) call.end.abort(new Error("a gateway did not answer within the timeout"));
+      }
+    };
+    const limitSilence = () => {
+      clearTimeout(silence);
+      silence = setTimeout(endSilentCalls, SILENCE_MS);
+    };
     return new Promise<T>((resolve, reject) => {
       const callNext = async (pace: number): Promise<void> => {
         clearTimeout(timer);
         timer = setTimeout(() => callNext(race.review()), patienceMs);
         const call = race.next(pace);
         if (!call) return;
+        if (errors.length > 0) limitSilence();
         try {
           const gateway = this.all[call.index]!.observed((bytes, declared) => call.add(bytes, declared));
           resolve(await make(gateway, call.end.signal));
           this.preferred = call.index;
         } catch (error) {
           if (!race.running.delete(call)) return;
+          if (errors.length === 0) limitSilence();
           if (errors.push(error) < this.all.length) void callNext(0);
           else reject(new GatewaysFailed(errors, errors.join("; ")));
         }
