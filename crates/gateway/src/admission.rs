@@ -102,13 +102,19 @@ impl Admission {
     }
 
     pub fn admit_as(&self, client: ClientId, bytes: usize) -> Result<Claim, PutRefusal> {
+        let room = self.find_room(client, bytes)?;
+        self.store_pace.note_taken_on(bytes.min(self.side.capacity_bytes()), self.patience);
+        Ok(room)
+    }
+
+    /// Claims room for a put of `bytes`, which may never be uploaded.
+    pub fn find_room(&self, client: ClientId, bytes: usize) -> Result<Claim, PutRefusal> {
         let party = Party::Client(self.pseudonym_of(client));
         // One put of each client is let in, to find out whether the trouble has ended.
         if self.progress.lock().1 && self.bytes.held(party) > 0 {
             cov_mark::hit!(gateway_is_stuck);
             return Err(PutRefusal::Stuck);
         }
-        self.store_pace.note_taken_on(bytes.min(self.side.capacity_bytes()), self.patience);
         // If only two such payloads fit a blob, each uses up half of one.
         let blob_bytes = self.side.capacity_bytes();
         let bytes = blob_bytes / (blob_bytes / charged_bytes(self.side, bytes));

@@ -42,7 +42,7 @@ impl Gateway {
         if self.ledger.archive.is_down() {
             return Err(PutRefusal::NoArchive);
         }
-        self.admission.admit(client, bytes).map(drop)
+        self.admission.find_room(client.id(), bytes).map(drop)
     }
 
     /// Gives a put that has just come its place among those of `client`.

@@ -14,6 +14,8 @@ use crate::retrieval::archive::Archive;
 
 /// About how many requests to the store follow each other between a decision and a confirmation.
 const REQUESTS_IN_A_ROW: u32 = 12;
+/// How many of those are writes.
+const WRITES_IN_A_ROW: u32 = 7;
 /// How many probes in a row may be slow.
 const SLOW_PROBES_MAX: usize = 2;
 /// How often the store must show that it has room for a segment.
@@ -66,7 +68,7 @@ impl StorePace {
         let slot = archive.network.timing.slot();
         let delay = async {
             loop {
-                let is_slow = archive.time_a_write().await > Some(budget / REQUESTS_IN_A_ROW);
+                let is_slow = are_requests_slow(archive, budget).await;
                 let slow_probes = if is_slow { self.slow_probes.load(Relaxed) + 1 } else { 0 };
                 self.slow_probes.store(slow_probes, Relaxed);
                 sleep(slot).await;
@@ -102,5 +104,14 @@ impl StorePace {
             write.await;
         }
         archive.clear_sample(sample).await;
+    }
+}
+
+/// Whether a put's requests to `archive` would take longer than `budget`. Reads count as no slower than writes.
+async fn are_requests_slow(archive: &Archive, budget: Duration) -> bool {
+    let Some(write) = archive.time_a_write().await else { return false };
+    write * REQUESTS_IN_A_ROW > budget && {
+        let read = archive.time_a_read().await.unwrap_or(write).min(write);
+        write * WRITES_IN_A_ROW + read * (REQUESTS_IN_A_ROW - WRITES_IN_A_ROW) > budget
     }
 }

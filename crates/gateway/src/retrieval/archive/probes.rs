@@ -37,6 +37,17 @@ impl Archive {
         self.writes.request(0, write).await
     }
 
+    /// The same for a read of what that has written.
+    pub(crate) async fn time_a_read(&self) -> Option<Duration> {
+        let (path, store) = (self.path(&own_probe(PARTS_MAX)), self.store.clone());
+        let read = async move {
+            let began = Instant::now();
+            store.get(&path).await?;
+            Ok(began.elapsed())
+        };
+        self.reads.request(0, read).await
+    }
+
     /// How many bytes the store has taken in this run.
     pub(crate) fn written_bytes(&self) -> u64 {
         self.writes.moved_bytes()

@@ -6,6 +6,8 @@ use super::*;
 struct Distant {
     shelf: Arc<Shelf>,
     delay: Mutex<Duration>,
+    /// What a write takes besides.
+    write_delay: Mutex<Duration>,
     time_per_kb: Mutex<Duration>,
     uplink: tokio::sync::Mutex<()>,
 }
@@ -24,7 +26,7 @@ impl Store for Distant {
             let time = *self.time_per_kb.lock().unwrap();
             sleep(time).await;
         }
-        let delay = *self.delay.lock().unwrap();
+        let delay = *self.delay.lock().unwrap() + *self.write_delay.lock().unwrap();
         sleep(delay).await;
         self.shelf.put(name, content, may_replace).await
     }
@@ -36,8 +38,9 @@ impl Store for Distant {
 
 /// A gateway that runs its probes, on a store that is quick so far.
 async fn start_distant(world: &World) -> (Running, Arc<Distant>) {
-    let (chain, (delay, time_per_kb, uplink)) = (world.chain.clone(), Default::default());
-    let store = Arc::new(Distant { shelf: Shelf::new(), delay, time_per_kb, uplink });
+    let (chain, (delay, write_delay, time_per_kb, uplink)) =
+        (world.chain.clone(), Default::default());
+    let store = Arc::new(Distant { shelf: Shelf::new(), delay, write_delay, time_per_kb, uplink });
     let (archive, mut state) = (Archive::new(store.clone(), NETWORK), NodeState::default());
     let ledger = Ledger::new(archive, state.clone(), chain.clone(), VOLUME_SLOTS);
     let (timed, patience) = (chain.clone(), USUAL.patience);
@@ -148,5 +151,29 @@ async fn a_client_that_is_steadily_too_late_makes_a_gateway_unready() {
         running.tasks.spawn(running.gateway.clone().probe());
         sleep(50 * SLOT).await;
         assert_stays(&running, is_ready).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn quick_reads_leave_time_for_slow_writes() {
+    let world = World::new().await;
+    let (running, store) = start_distant(&world).await;
+    *store.write_delay.lock().unwrap() = Duration::from_millis(4200);
+    assert_stays(&running, true).await;
+    assert!(running.gateway.put(&client(0), &Payload::new("batch".into())).await.is_ok());
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_abandoned_upload_asks_nothing_of_the_store() {
+    let world = World::new().await;
+    let (running, store) = start_distant(&world).await;
+    // The store has time for a short put, and not for the length that is only announced.
+    *store.time_per_kb.lock().unwrap() = 3 * SECOND;
+    running.gateway.would_take(&client(0), 20_000).unwrap();
+    running.gateway.admission.store_pace.note_late();
+    for _ in 0..60 {
+        assert_eq!(running.gateway.hindrance(), None);
+        assert!(!running.gateway.keeper.status().is_failing);
+        sleep(SECOND).await;
     }
 }
