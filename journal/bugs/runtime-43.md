@@ -16,10 +16,8 @@ lets them through. Three damaged ones, or having no row of a later slot, refuse 
 
 **Found by.** A tester.
 
-## Three damaged rows
+**Open** for those three rows. `unmarked_folder_with_three_damaged_rows` is marked.
 
-**Fix.** The two do not look the same after all. Another chain's row is a well-formed file whose header this chain's builder has not signed. A damaged one has lost its first bytes, or still has a signed header. Only the former now counts against a folder.
-
-**Test.** `unmarked_folder_with_three_damaged_rows`, which has lost its mark.
-
-**Cost.** One signature check for each row that fails. An owner is still refused if each of those rows is damaged within its header but not in the four bytes before it.
+**Tried and undone.** Only a well-formed row with a header that the builder had not signed counted against a folder. Damaged rows then held nothing back, so a wrong key with a lagging client repaired them with its own.
+A tester showed that the owner was then refused, and that with eight such rows the wrong key's second start told the owner's verdicts as its own (real). That is worse than this bug.
+It could work if no row is repaired before the folder is proven, or if `give_back` removes those that the adopter wrote.
