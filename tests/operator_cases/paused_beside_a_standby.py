@@ -30,9 +30,7 @@ print("the standby answers", verdict_of(standby, slot))
 standby.kill()
 node.process.send_signal(signal.SIGCONT)
 
-# A slot that is announced in the instant of waking may count as open during the pause, and be skipped too.
-later = slot_for_one(101, after_s=11)
-sleep_until(start_of(later) - 8)
+later = slot_for_one(101, after_s=8)
 companion.announce(node, later)
 wait_for("the node decides the next slot", lambda: isinstance(verdict_of(node, later), dict), 30)
 check(verdict_of(node, slot) == 404, "and has no verdict on the one that it slept through")
