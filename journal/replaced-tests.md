@@ -604,3 +604,27 @@ The documents now promise less, or assume more, in these places.
 | `docs/gateway.md` | A durable put may wait for another client's put of the same bytes. After a restore without `data_dir`, lost puts go unreported. |
 | `contracts/README.md` | A handover waits only a bounded time for a root, and then shuts it out. A Nitro gateway needs `earlier`. A signer that leaves must run until its term has handed over. |
 | `SECURITY.md` | The flood that needs a firewall takes only some thousands of connections a second. |
+
+## The tests that changed from 34ee9f2f to 2bea7295
+
+An independent check read the changes that remove or alter a line of a test or its harness, and also 2b66b7a0, c1a72885, a160ec6e and 34ee9f2f. Its judgements are model-labelled, and only the first row rests on a run. **Two rows are loosened at 2bea7295.**
+
+| Test | Judgement |
+|---|---|
+| `paused_beside_a_standby` (34ee9f2f) | **Loosened** in timing. It announces the next slot 3 s after the waking, and no longer at once. The race that it avoids was a bug, runtime-60. That is fixed, so restore the old form. It passed 4 runs of 4 with the fix, and also without it. |
+| `a_restarted_gateway_neither_denies_nor_publishes_twice_what_it_had_offered` | **Loosened** in timing. The denial 1 s after a restart was gateway-76's wrong 404, so it had to go. But the denial is now checked only three slots after the put. Check it as soon as the earlier offers' slots are decided. |
+| `gateway-under-fire` and `real-chain-staked` | As strict in their checks, but they now run alone, and so under less load. The first still excuses a late verdict on an overloaded host, as in bb811bb2. Without that excuse its author saw it fail 2 runs of 4. |
+| `default-devnet` and `release` | Stricter. They run alone, and overload excuses nothing. |
+| The gateway's histories and its put model | Stricter. Disowning an intact archive now fails, though a single excuse lasts for the rest of a history. Other timings and crashes were added as further runs. |
+| `get_after_anothers_repair`, and two set-ups in `identity.rs` | As strict. They remove new objects to reach the same state as before. No assertion changed. |
+| `contradicted_ledger` | As strict for the ledger and the payloads. It ignores probes and all of the new `disputes/`, and does not check that a note is there. |
+| `a_root_that_leaves_custody_uncertified_is_reported_lost_once_that_is_final` | As strict. The old form demanded the bug. Times and assertions are unchanged, and a new story demands that an outage of two hours loses no root. |
+| The marked tests of settlement-25 and open-2 | As strict, for the behaviour that was decided. A vector and a real EVM show that the unprovable certificate is invalid. `tests/nitro` shows that no store returns before finality with `depth = "latest"`. A new mark has open-2's other half. The mock in `keyed.py` calls every certificate valid, so it shows nothing about that. |
+| The store's tests of damage | As strict. Offsets follow the new trailer. Three tests cut it off first, so they now cover only files without one. `Unwritten` is as exact as `Missing` was. |
+| `settlement_from_sources` and `settlement_ten_terms` | Stricter. They add a lying source, and verify every put on the contract. |
+| The tests that lost the marks of runtime-43, runtime-59, verdict-45, checks-2, admitted-8, open-16, custody-23, custody-70 and custody-72 | Stricter, with the same limits. The removed assertion of 98% follows from that of 99%. The new test of 85% on rough links stands beside the marked one of 99%. |
+| `silent_client` and `evm.py` | As strict. Their set-ups wait for the first slot, and for a receipt. |
+| The fuzz fixture and `fuzz/src/wire.rs` | As strict. Eight colluders in place of nine let a count pass again, and streams keep nine. A datagram is still compared whole, with its slot's byte as a sender sets it. |
+| The vector "no such reason", `Answer::Unsent`, the fake folder, and the harness's file modes and `http.plaintext` | As strict. Each follows a new value or a new refusal. |
+
+`paused_beside_a_standby` has since got its old timing back, and the test of runtime-43 its mark.

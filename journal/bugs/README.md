@@ -55,3 +55,10 @@ These are suspicions from reading, or things seen once. None has a test that fai
 - Neither a node nor `doctor` warns of a stock kernel's small socket buffers. The ground `silence` has not been tried with those.
 - A handshake that is sent blind, with a valid record, costs a signature check that discovery's meter may not count.
 - A proxy that passes `/v1/peers` but not `/v1/node` should stop a gateway's 404s since [clock-10](clock-10.md).
+- Both twins might exit if registrars show a stale claim, and then a fresh one after a gap.
+- Decisions bypass `Adoption::before`, so repair might overwrite rows of an unmarked folder that were never examined.
+- Three silent attempts end the wait for a rejected slot, so replacing disks may still lose a long rejected blob. `learn_expiry` runs before the check for a silent keeper.
+- `gateway_payload_bytes_total` is documented for billing, and seems to count free repeats.
+- Node's `fetch` probably gives up after 300 s, before the TypeScript client's own limit.
+- A node that was never in a set said 200 while a `get` through it failed.
+- The builder's `view_share` counts validators, and not their stake.

@@ -69,3 +69,6 @@ the other. Then `a` still has the inputs of 1, and `b` hears *every* validator, 
 
 Only an input that differs between 2 and 3 can help, and the chain alone can give one, by naming a run in each announcement. [That was weighed](../claims.md): every consensus client would have to change.
 Such a client can get the same today by announcing a slot to one process only.
+
+**A tester attacked this argument,** by reading. It stands for rules among peers. But the chain is not the only judge that could separate two runs: a lease that the operator keeps elsewhere would too.
+Its second step also has a run in doubt owe a verdict, which holds only because such runs would otherwise break promise 4.

@@ -15,3 +15,5 @@
 **Found by.** The review, and the promise check.
 
 **Open** where silence is trusted, as a wrong answer of that mode. The scenario `eclipse` is marked there.
+
+**A tester attacked the argument that the mode has no fix,** by reading. It stands only for full blobs on links under 67 Mbit/s, and does not cover wider links or short blobs.
