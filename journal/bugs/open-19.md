@@ -5,7 +5,7 @@
 **Cause.** The size is about all that such a downlink carries under attack. Polls and the manifest do not shrink as the blob does, so this run may be harsher than the full size, which was not run.
 
 **Open.** The first seed passes with 15% of a full blob in place of 22%, and with the fallbacks for 150 and 250 Mbit/s. The size was measured at full scale, and was not changed on the word of a smaller run. Set builders' `holdable_bytes` for a margin.
-That the chain's own data ignored the size was [deadline-4](deadline-4.md).
+That the chain's own data ignores the size is [deadline-4](deadline-4.md).
 
 **Test.** `scenarios/sizes/ratio-fallback.toml` is expected to fail. It has the worse of the two seeds.
 
