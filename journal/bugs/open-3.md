@@ -16,4 +16,15 @@ To write only the manifest twice lost: it leaves the batches uncovered.
 
 **Cost.** That of [custody-23](custody-23.md). A band's parity is computed at once, before the verdict. A band that an earlier version wrote stays without parity for its hour, and bb811bb2 takes a band with parity for damaged.
 
+Parity adds at most 14 ms of CPU time before a `held` verdict on 32 MiB, so it was left there:
+
+| Form | Requests | Before 6f11ca2a | With it | The last request, before and with it |
+|---|---|---|---|---|
+| A log of pieces | 64 | 32 ms (28 to 39) | 38 ms (27 to 42) | 1.3 and 1.9 ms |
+| A file of columns | 32 | 31 ms (29 to 45) | 45 ms (37 to 50) | 2.2 and 4.2 ms |
+| A band that is the blob | 1 | 50 ms (37 to 118) | 64 ms (54 to 134) | all of it |
+
+These are medians and ranges of 21 runs (real): user and system time in `Store::execute` on a real folder, until the blob is durable. The store of each commit was optimised without link-time optimisation or overflow checks.
+The machine was a busy AMD EPYC with GFNI and AVX-512. Processors without those were not measured, nor was the wait for the disk.
+
 **Found by.** The project's own records, and then a tester, on real processes.
