@@ -12,4 +12,6 @@ for expired, and says so in turn. To take any run of absent old slots for expire
 
 **Cost.** A new reason on the wire, which bb811bb2 drops. If over a third of the peers asked have new disks at once, or lie, the false alarm remains. Colluders with a lucky sample can hide the loss of slots that are over an hour old.
 
+**Still open.** With new disks at three of five validators, a node counts 39 expired slots as lost (in virtual time). `several_new_disks_owe_nothing_that_had_expired_before_the_period_grew` is marked. No further fix was tried.
+
 **Found by.** A tester, by reading.

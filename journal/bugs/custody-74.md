@@ -10,4 +10,6 @@
 
 **Cost.** The node says 206 until it has caught up. Nodes that are cut off together and hear each other still cannot tell such a slot from an empty one among silent colluders, until the chain decides it.
 
+**Still open.** Two of four validators are cut off together for ten slots, and one is then ready without four of those (in virtual time). `nodes_that_were_cut_off_together_wait_for_undecided_slots` is marked. No further fix was tried.
+
 **Found by.** A tester, on real processes.

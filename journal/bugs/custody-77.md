@@ -10,4 +10,6 @@
 
 **Cost.** One more attempt at each start, for one period after a change. Rejected slots of that span are fetched, but not waited for.
 
+**Still open.** The node is ready without 41 of 50 rejected slots (in virtual time). `a_folder_from_before_the_period_grew_waits_for_rejected_slots` is marked. No further fix was tried.
+
 **Found by.** A tester, on real processes.

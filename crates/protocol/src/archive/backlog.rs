@@ -48,6 +48,11 @@ impl Entry {
         may_have_missed && has_source && !self.retries.seems_absent() && self.is_short()
     }
 
+    /// Whether it is a rejected slot without a file, for which the node has stopped waiting.
+    pub fn was_awaited_in_vain(&self) -> bool {
+        self.is_rejected() && self.has_lost_file && !self.is_expired && self.retries.seems_absent()
+    }
+
     /// Whether the node's readiness waits for this slot.
     pub fn is_pending(&self, now: Time) -> bool {
         !self.retries.has_given_up() && (self.is_owed(now) || self.is_awaited(now))

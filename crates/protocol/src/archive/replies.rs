@@ -109,6 +109,16 @@ impl Replies {
             )
     }
 
+    /// Like [`Self::show_expiry`], but the share is of all other `validators`, whether asked or not. It then
+    /// holds however many are silent, or outside the view.
+    pub fn show_expiry_despite_silence(&self, env: &Env, validators: &ValidatorSet) -> bool {
+        let says_so = |peer| self.0.get(&peer) == Some(&Reply::Declined(Declined::Expired));
+        let others =
+            validators.numbers().iter().copied().filter(|&peer| peer != env.me().validator);
+        self.has(Declined::Expired)
+            && has_share(validators, expiry_share(env.network().colluders_max), others, says_so)
+    }
+
     /// The peers that have answered, and are not busy.
     pub fn answerers(&self) -> impl Iterator<Item = Validator> {
         let is_answer = |reply| !matches!(reply, Reply::None | Reply::Declined(Declined::Busy));

@@ -65,6 +65,8 @@ pub(super) struct Retries {
     answerers: BTreeSet<Validator>,
     /// Whether nobody at all answered its attempts, and peers have been heard since.
     pub was_cut_off: bool,
+    /// Whether it is a rejected slot that has been given its one further wait.
+    is_awaited_again: bool,
 }
 
 impl Retries {
@@ -170,8 +172,10 @@ impl Inventory {
     /// So an attempt counts as a miss only if peers have delivered something else since the last miss.
     pub fn attempted(&mut self, env: &Env, slot: u64, ending: Ending, replies: &Replies) {
         let now = env.now();
-        if matches!(ending, Ending::Absent | Ending::Unreadable) {
-            self.learn_expiry(env, slot, replies);
+        self.learn_expiry(env, slot, ending, replies);
+        let was_sought = |entry: &Entry| entry.may_have_lost && entry.retries.fruitless > 0;
+        if ending == Ending::Found && self.entries.get(&slot).is_some_and(was_sought) {
+            self.await_rejected_again(now);
         }
         let Some(entry) = self.entries.get_mut(&slot) else { return };
         // Holders are sought only for what the chain has accepted, and can be had.
@@ -212,12 +216,32 @@ impl Inventory {
         entry.retries.attempts = entry.retries.attempts.saturating_add(1);
     }
 
+    /// Waits once more for the rejected slots that were denied while some peers were silent. Lines that had been
+    /// sought in vain have just come, so their keeper may be back.
+    fn await_rejected_again(&mut self, now: Time) {
+        for entry in self.entries.values_mut().filter(|entry| entry.was_awaited_in_vain()) {
+            let retries = &mut entry.retries;
+            if !retries.is_absent && !retries.is_awaited_again {
+                (retries.is_awaited_again, retries.fruitless, retries.unanswered) = (true, 0, 0);
+                entry.retry_soon(now);
+            }
+        }
+    }
+
     /// Takes `slot`, which peers lack, and all before it for expired if their `replies` show that. A new disk
     /// has no other way to learn that the period was shorter. None is shorter than the default.
-    fn learn_expiry(&mut self, env: &Env, slot: u64, replies: &Replies) {
+    fn learn_expiry(&mut self, env: &Env, slot: u64, ending: Ending, replies: &Replies) {
         if let Some(entry) = self.entries.get(&slot).filter(|entry| !entry.is_expired)
             && entry.info.start + Timing::DEFAULT.custody() < env.now()
-            && replies.show_expiry(&entry.info.validators, env.network().colluders_max)
+            && match ending {
+                Ending::Found | Ending::Interrupted => false,
+                Ending::Unanswered => {
+                    replies.show_expiry_despite_silence(env, &entry.info.validators)
+                }
+                Ending::Absent | Ending::Unreadable => {
+                    replies.show_expiry(&entry.info.validators, env.network().colluders_max)
+                }
+            }
         {
             self.expired_until(entry.announced.deadline());
         }

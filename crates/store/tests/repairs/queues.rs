@@ -110,6 +110,31 @@ fn a_new_disk_owes_nothing_that_had_expired_before_the_period_grew() {
 }
 
 #[test]
+#[ignore = "known bug custody-70: expired slots count as lost"]
+fn several_new_disks_owe_nothing_that_had_expired_before_the_period_grew() {
+    let mut net = lengthened();
+    (3..5).for_each(|who| net.restart(who, 0));
+    (0..3).for_each(|who| net.wipe(who));
+    net.run_until(6800);
+    assert!((50..100).all(|slot| net.holds(0, slot)));
+    assert_eq!(net.hosts[0].backlog.lost, 0, "expired slots count as lost");
+}
+
+#[test]
+fn a_new_disk_does_not_wait_for_the_expired_slots_of_a_leaver() {
+    let mut net = network(140, timing(60, 4), [set(0, 0..4), set(42, 0..3)]);
+    net.run_until(6010);
+    net.hosts[3].is_down = true;
+    net.list_only(0..3);
+    net.chain.network.timing = Timing::new(60_000, 4000, None, 7200).unwrap();
+    (1..3).for_each(|who| net.restart(who, 0));
+    net.wipe(0);
+    net.run_until(6800);
+    assert!((50..100).all(|slot| net.holds(0, slot)));
+    assert_eq!(net.hosts[0].backlog, READY, "it waits for expired slots");
+}
+
+#[test]
 fn a_node_that_was_long_down_owes_nothing_that_had_expired() {
     let mut net = network(140, timing(60, 4), [set(0, 0..5)]);
     net.run_until(1500);

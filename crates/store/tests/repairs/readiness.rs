@@ -34,6 +34,52 @@ fn disks_that_are_replaced_in_turn_keep_rejected_blobs() {
     }
 }
 
+/// Two of three validators get new disks while the third is cut off. It has 32 blobs, of which the chain has
+/// `rejected` the first so many.
+fn new_disks_wait_for_a_paused_keeper(rejected: usize) {
+    let mut net = network(200, Timing::DEFAULT, [set(0, 0..3)]);
+    net.run_until(12 * 32 - 1);
+    net.decisions[..rejected].iter_mut().for_each(|(_, accepted)| *accepted = None);
+    net.tamper = Box::new(|from, to, bytes| (from != 0 && to != 0).then_some(bytes));
+    (1..3).for_each(|who| net.wipe(who));
+    net.run_until(12 * 42 - 1);
+    net.tamper = Box::new(|_, _, bytes| Some(bytes));
+    assert_eq!(lacking(&net, 0, 0..30), []);
+    until_ready(&mut net, 1, 504..700);
+    assert_eq!(lacking(&net, 1, 0..30), [], "it is ready without rejected slots");
+}
+
+#[test]
+fn two_new_disks_wait_for_the_rejected_blobs_of_a_paused_keeper() {
+    new_disks_wait_for_a_paused_keeper(30);
+    new_disks_wait_for_a_paused_keeper(32);
+}
+
+#[test]
+#[ignore = "known bug custody-80: it is ready without rejected slots"]
+fn two_new_disks_wait_for_a_stopped_keeper_of_only_rejected_blobs() {
+    let mut net = network(60, Timing::DEFAULT, [set(0, 0..3)]);
+    net.run_until(66);
+    net.decisions.iter_mut().for_each(|(_, accepted)| *accepted = None);
+    net.hosts[0].is_down = true;
+    (1..3).for_each(|who| net.wipe(who));
+    net.run_until(311);
+    assert_eq!(lacking(&net, 0, 0..5), []);
+    assert_ne!(net.hosts[1].backlog, READY, "it is ready without rejected slots");
+}
+
+#[test]
+fn a_restart_does_not_wait_again_for_empty_slots_from_before_the_disk() {
+    let mut net = network(0, Timing::DEFAULT, [set(0, 0..4)]);
+    net.run_until(12 * 200 - 1);
+    net.wipe(0);
+    let restarted = until_ready(&mut net, 0, 2400..3000) + 24;
+    net.run_until(restarted);
+    net.restart(0, 0);
+    let took = until_ready(&mut net, 0, restarted + 1..restarted + 600) - restarted;
+    assert!(took <= 24, "the restart waits for empty slots, for {took} s");
+}
+
 #[test]
 fn a_new_disk_on_an_idle_chain_gets_ready_whoever_is_there() {
     for (size, down) in [(1, 0), (4, 0), (4, 1)] {
@@ -56,6 +102,20 @@ fn a_node_that_was_cut_off_waits_for_undecided_slots() {
     net.tamper = Box::new(|_, _, bytes| Some(bytes));
     until_ready(&mut net, 0, 144..200);
     assert_eq!(lacking(&net, 0, 2..12), []);
+}
+
+#[test]
+#[ignore = "known bug custody-74: it is ready without undecided slots"]
+fn nodes_that_were_cut_off_together_wait_for_undecided_slots() {
+    let mut net = network(60, Timing::DEFAULT, [set(0, 0..4)]);
+    net.decides = false;
+    net.run_until(23);
+    net.tamper = Box::new(|from, to, bytes| ((from < 2) == (to < 2)).then_some(bytes));
+    net.run_until(12 * 12 - 1);
+    assert_eq!(lacking(&net, 2, 2..12), []);
+    net.tamper = Box::new(|_, _, bytes| Some(bytes));
+    until_ready(&mut net, 0, 144..200);
+    assert_eq!(lacking(&net, 0, 2..12), [], "it is ready without undecided slots");
 }
 
 #[test]
@@ -88,8 +148,9 @@ fn one_damaged_file_has_all_others_read_back() {
     assert_eq!(lacking(&net, 0, 0..20), []);
 }
 
-#[test]
-fn a_folder_from_before_the_period_grew_waits_for_what_its_peers_keep() {
+/// Custody grows to three hours in slot 2. In slot 130 node 0 gets back its folder from before that, and runs
+/// until it is ready. It is told that the chain has `rejected` these slots.
+fn ready_on_an_old_folder(rejected: Range<usize>) -> TestNet {
     let mut net = network(140, timing(60, 4), [set(0, 0..3)]);
     net.run_until(130);
     let copy = net.hosts[0].folder.snapshot(0);
@@ -99,8 +160,23 @@ fn a_folder_from_before_the_period_grew_waits_for_what_its_peers_keep() {
     copy.create("period-3660-0").unwrap();
     copy.sync().unwrap();
     net.hosts[0].folder = copy;
+    net.decisions[rejected].iter_mut().for_each(|(_, accepted)| *accepted = None);
     net.restart(0, 0);
     until_ready(&mut net, 0, 7811..8000);
+    net
+}
+
+#[test]
+#[ignore = "known bug custody-77: it is ready without rejected slots"]
+fn a_folder_from_before_the_period_grew_waits_for_rejected_slots() {
+    let net = ready_on_an_old_folder(10..60);
+    assert_eq!(lacking(&net, 1, 10..60), []);
+    assert_eq!(lacking(&net, 0, 10..60), [], "it is ready without rejected slots");
+}
+
+#[test]
+fn a_folder_from_before_the_period_grew_waits_for_what_its_peers_keep() {
+    let net = ready_on_an_old_folder(0..0);
     let accepted = net.decisions[..130].iter().filter(|(_, header)| header.is_some());
     assert!(accepted.clone().count() > 120);
     for &(slot, _) in accepted {
@@ -134,6 +210,20 @@ fn one_silent_keeper_of_a_small_network_keeps_a_slot_from_counting_as_lost() {
     net.wipe(0);
     net.run_until(707);
     assert!(net.hosts[..6].iter().all(|host| host.backlog.lost == 5), "a real loss is counted");
+}
+
+#[test]
+#[ignore = "known bug custody-82: it waits for slots that it knew to be lost"]
+fn a_restart_after_a_counted_loss_gets_ready_beside_a_stopped_peer() {
+    let mut net = network(90, Timing::DEFAULT, [set(0, 0..8)]);
+    net.run_until(59);
+    (0..8).for_each(|who| net.wipe(who));
+    net.run_until(407);
+    assert_eq!((net.hosts[0].backlog.pending, net.hosts[0].backlog.lost), (0, 5));
+    net.hosts[1].is_down = true;
+    net.restart(0, 0);
+    net.run_until(755);
+    assert_eq!(net.hosts[0].backlog.pending, 0, "it waits for slots that it knew to be lost");
 }
 
 /// Two of three validators leave and keep running, and the third then gets a new disk.

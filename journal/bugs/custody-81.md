@@ -1,0 +1,13 @@
+# custody-81: a leaver kept a new disk waiting for slots that had expired
+
+**Showed.** One of four validators left, custody was later lengthened, and a node got a new disk. After 13 minutes it still waited for 39 slots that had expired under the old period (in virtual time).
+
+**Cause.** Peers' *expired* counted only once an attempt had shown an absence ([custody-70](custody-70.md)). That takes answers from four fifths of the slot's validators.
+
+**Fix.** It also counts after an unanswered attempt, if 65% of all the slot's other validators say it, by heads and by stake (with `colluders_max` at 60%).
+
+**Test.** `a_new_disk_does_not_wait_for_the_expired_slots_of_a_leaver`.
+
+**Cost.** If over a third of them have left, the node still waits until the longer period has passed for those slots.
+
+**Found by.** A tester's script, which was then played in virtual time.
