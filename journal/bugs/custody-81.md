@@ -8,6 +8,7 @@
 
 **Test.** `a_new_disk_does_not_wait_for_the_expired_slots_of_a_leaver`.
 
-**Cost.** If over a third of them have left, the node still waits until the longer period has passed for those slots.
+**Still open.** If over a third of them have left, the node still waits until the longer period has passed for those slots. `a_new_disk_does_not_wait_for_expired_slots_after_half_have_left` is marked.
+To take the share of today's validators instead has not been tried.
 
-**Found by.** A tester's script, which was then played in virtual time.
+**Found by.** A tester, on real processes.

@@ -120,18 +120,29 @@ fn several_new_disks_owe_nothing_that_had_expired_before_the_period_grew() {
     assert_eq!(net.hosts[0].backlog.lost, 0, "expired slots count as lost");
 }
 
-#[test]
-fn a_new_disk_does_not_wait_for_the_expired_slots_of_a_leaver() {
-    let mut net = network(140, timing(60, 4), [set(0, 0..4), set(42, 0..3)]);
+/// Of four validators, so many are `staying`. Custody is later lengthened, and node 0 gets a new disk.
+fn gets_ready_without_leavers(staying: usize) {
+    let mut net = network(140, timing(60, 4), [set(0, 0..4), set(42, 0..staying)]);
     net.run_until(6010);
-    net.hosts[3].is_down = true;
-    net.list_only(0..3);
+    (staying..4).for_each(|who| net.hosts[who].is_down = true);
+    net.list_only(0..staying);
     net.chain.network.timing = Timing::new(60_000, 4000, None, 7200).unwrap();
-    (1..3).for_each(|who| net.restart(who, 0));
+    (1..staying).for_each(|who| net.restart(who, 0));
     net.wipe(0);
     net.run_until(6800);
     assert!((50..100).all(|slot| net.holds(0, slot)));
     assert_eq!(net.hosts[0].backlog, READY, "it waits for expired slots");
+}
+
+#[test]
+fn a_new_disk_does_not_wait_for_the_expired_slots_of_a_leaver() {
+    gets_ready_without_leavers(3);
+}
+
+#[test]
+#[ignore = "known bug custody-81: it waits for expired slots"]
+fn a_new_disk_does_not_wait_for_expired_slots_after_half_have_left() {
+    gets_ready_without_leavers(2);
 }
 
 #[test]
