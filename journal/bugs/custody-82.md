@@ -8,4 +8,4 @@
 
 **Test.** `a_restart_after_a_counted_loss_gets_ready_beside_a_stopped_peer` is marked.
 
-**Found by.** A tester's script, which was then played in virtual time.
+**Found by.** A tester, on real processes. It is a regression of that fix.
