@@ -230,10 +230,33 @@ mod tests {
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         let endpoint = format!("http://{}", listener.local_addr().unwrap());
         larkspur_runtime::tasks::errand(async move { axum::serve(listener, routes).await });
-        let variables = [KEYS[0], KEYS[1], ("AWS_ALLOW_HTTP", "true"), ("AWS_ENDPOINT", &endpoint)];
+        store_at(&endpoint)
+    }
+
+    fn store_at(endpoint: &str) -> S3 {
+        let variables = [KEYS[0], KEYS[1], ("AWS_ALLOW_HTTP", "true"), ("AWS_ENDPOINT", endpoint)];
         let environment =
             variables.iter().map(|(name, value)| (name.to_string(), value.to_string()));
         S3::open("bucket/prefix", environment).unwrap()
+    }
+
+    #[tokio::test]
+    async fn a_conditional_write_is_repeated_after_a_reset() {
+        for (status, is_written) in [(200, true), (412, false)] {
+            let status = reqwest::StatusCode::from_u16(status).unwrap();
+            let routes =
+                axum::Router::new().fallback(move || async move { (status, [("etag", "1")]) });
+            let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let store = store_at(&format!("http://{}", listener.local_addr().unwrap()));
+            larkspur_runtime::tasks::errand(async move {
+                // To close a socket with unread bytes resets its connection.
+                let (first, _) = listener.accept().await?;
+                first.peek(&mut [0]).await?;
+                drop(first);
+                axum::serve(listener, routes).await
+            });
+            assert_eq!(store.put("name", Bytes::new(), false).await.unwrap(), is_written);
+        }
     }
 
     #[tokio::test]

@@ -6,9 +6,10 @@
 use async_trait::async_trait;
 use object_store::ClientOptions;
 use object_store::client::{
-    HttpClient, HttpConnector, HttpError, HttpRequest, HttpResponse, HttpService, ReqwestConnector,
+    HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
+    ReqwestConnector,
 };
-use reqwest::{StatusCode, Url};
+use reqwest::{Method, StatusCode, Url};
 use tower_http::follow_redirect::RequestUri;
 
 /// Connects as the library does, and has a proxy's answers fail as a 502.
@@ -28,7 +29,15 @@ impl HttpConnector for Connector {
 impl HttpService for Checked {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let asked = Url::parse(&request.uri().to_string());
-        let (mut head, mut body) = self.0.execute(request).await?.into_parts();
+        let is_write = request.method() == Method::PUT;
+        let response = self.0.execute(request).await.map_err(|error| match error.kind() {
+            // MinIO closes a connection after a 412, which resets the next request on it. The library
+            // repeats a conditional write only after the second kind of error. A repeat is safe: if
+            // the first write got through, the caller hears that the object exists, and reads it.
+            HttpErrorKind::Interrupted if is_write => HttpError::new(HttpErrorKind::Request, error),
+            _ => error,
+        });
+        let (mut head, mut body) = response?.into_parts();
         let answered = head.extensions.get().map(|RequestUri(uri)| Url::parse(&uri.to_string()));
         if answered.is_some_and(|answered| answered != asked) {
             head.status = StatusCode::BAD_GATEWAY;
