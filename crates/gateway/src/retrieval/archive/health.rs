@@ -65,7 +65,8 @@ impl Archive {
         let written = self.write(&name, &[]).await;
         let read = self.read(&name).await;
         self.is_probe_unreadable.store(read == Err(ArchiveError::Unreachable), Ordering::Relaxed);
-        read.and(written)
+        // Callers pass the error on, so a probe that is missing must not pass for their own object.
+        read.and(written).map_err(|_| ArchiveError::Unreachable)
     }
 
     /// Keeps trying a write as long as the longest that has failed. A disk that is nearly full passes the

@@ -1,6 +1,7 @@
 //! Ledgers that lose, or are made to lose, what was confirmed.
 
 use super::*;
+use crate::retrieval::archive::outcomes::Outcome;
 use crate::retrieval::index::Volume;
 use crate::retrieval::record::Record;
 
@@ -174,4 +175,18 @@ async fn a_false_record_that_is_replaced_before_any_check_denies_nothing() {
     // Every check begins with a listing, so none gets anywhere.
     *shelf.listing_time.lock().unwrap() = 2 * OVER_AN_HOUR;
     assert_ne!(get_after_repair(&world, &shelf, USUAL).await, Err(GetRefusal::Unknown));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_probe_that_was_never_written_denies_no_outcome() {
+    let (world, shelf) = (World::new().await, Shelf::new());
+    let (running, id) = (world.start(&shelf, USUAL), batch().id());
+    let outcome = Outcome::Published(running.put(&batch()).await, world.chain.now());
+    Archive::new(shelf.clone(), NETWORK).put_outcome(id, 0, &outcome).await.unwrap();
+    assert_eq!(running.gateway.status(id).await, Ok(Some(outcome.into())));
+    shelf.spoil_sector(&format!("puts/published/{:02x}/{id}", id.digest.0[0]));
+    *shelf.room.lock().unwrap() = Some(0);
+    sleep(SECOND).await;
+    shelf.remove_all("probes/");
+    assert_eq!(running.gateway.status(id).await, Err(PutRefusal::NoArchive));
 }
