@@ -108,6 +108,12 @@ impl Archive {
         if self.has_receipt(slot, receipt).await? || self.reported(slot).await?.contains(&receipt) {
             return Ok(());
         }
+        // The outcome may rest on a false record that has been removed. Its receipt would put the
+        // true one in doubt. A slot with no record is left for a later round.
+        let record = self.if_there(|| self.record(slot)).await?;
+        if record.and_then(|record| record.blob).is_none_or(|blob| blob.header != place.header) {
+            return Ok(());
+        }
         self.put_receipt(slot, receipt).await
     }
 

@@ -56,6 +56,8 @@ impl Ledger {
 
     fn wanted_up_to(&self, last: u64) -> RangeInclusiveSet<u64> {
         let mut wanted = self.round.borrow().lost.clone();
+        // Only the client can end a dispute, and it does not repeat an old decision unasked.
+        wanted.extend(self.catalogue.borrow().disputed.keys().map(|&slot| slot..=slot));
         wanted.remove(last + 1..=u64::MAX);
         if !self.sources.is_empty() {
             wanted.extend(self.catalogue.borrow().gaps(None, last));
@@ -126,6 +128,7 @@ impl Ledger {
         match self.old_record(&decision, was_recorded).await {
             Ok(record) => {
                 self.catalogue.send_modify(|catalogue| catalogue.add(record));
+                self.end_disputes(&decision).await;
                 return true;
             }
             Err(Unentered::Contradiction(conflict)) => {

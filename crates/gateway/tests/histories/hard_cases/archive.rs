@@ -2,6 +2,7 @@
 
 mod denials;
 mod identity;
+mod remedies;
 mod restores;
 
 use super::*;

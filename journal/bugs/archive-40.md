@@ -1,0 +1,11 @@
+# archive-40: a slot that was given up under bb811bb2 is damaged again
+
+**Showed.** A lost slot with a durable put was given up. After the upgrade its receipt was back, and health was 206 (real). It still was 15 s after an immediate second removal.
+
+**Cause.** [archive-27](archive-27.md) gives an outcome its receipt back, unless `reported/SLOT` names it. bb811bb2 wrote no such mark. This version writes it once a check knows the slot's hour to be over, and only a removal after that lasts.
+
+**Open.** Such an archive has the same objects as a live backup that lacks the payload, so no fix was found. To undo archive-27 would hide lost data, which is worse than a repeated alarm.
+
+**Test.** `a_slot_that_was_given_up_before_an_upgrade_stays_so`, which is marked. Its control gives the slot up again.
+
+**Found by.** A tester, on real processes.
