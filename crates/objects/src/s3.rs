@@ -49,7 +49,7 @@ struct Prefix {
     path: Path,
     /// It gives up within a second, since a get can turn to the custodians.
     reads: PrefixStore<AmazonS3>,
-    /// It tries for 2 to 5 s. Some stores take one write a second for each name, and the gateways on
+    /// It tries for 4 to 10 s. Some stores take one write a second for each name, and the gateways on
     /// an archive write the same names at the same moment.
     writes: PrefixStore<AmazonS3>,
 }
@@ -84,7 +84,7 @@ impl S3 {
         let open = |path: Path| {
             Ok::<_, Failure>(Arc::new(Prefix {
                 reads: connect(&path, 3, BackoffConfig::default())?,
-                writes: connect(&path, 6, BackoffConfig { init_backoff, max_backoff, base: 2.0 })?,
+                writes: connect(&path, 12, BackoffConfig { init_backoff, max_backoff, base: 2.0 })?,
                 path,
             }))
         };
