@@ -63,5 +63,5 @@ Without `--full` the test has a smaller burst, for its cost. 752f4551 passes tha
 
 ## What is still not bounded by 500 MB
 
-The rations add up to more: 196 MiB of waiting puts, 80 of uploads, 112 of gets, 64 of cache and 128 for slow readers (derived). No run has filled them all at once. One budget for all would be the cure.
+The rations once added up to more, and now [share one budget](bugs/open-18.md). [Connections](bugs/ports-21.md) are outside it.
 An independent check of 752f4551 also saw 542 MB under 1,230 small puts a second, with 391 threads (real). With these changes it saw 515 MB at 1,427 a second.

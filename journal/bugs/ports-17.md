@@ -12,7 +12,7 @@ This is fixed for messages of up to 2 MiB, and open for longer ones.
 
 **Cost.** The 16 sockets can hold 32 MiB outside the ration (derived), which adds to the worst case of [open-18](open-18.md).
 
-**Still open.** A fragmented message of over 2 MiB claims 32 MiB. So it waits while others hold over 16 MiB, and its own key's other uploads to this route wait for it. The marked test is `a_long_fragmented_message_passes_a_long_upload`.
+**Still open.** A fragmented message of over 2 MiB claims 32 MiB. Since [open-18](open-18.md) it does so in the ration of all uploads, which has from 36 to 80 MiB. In a gateway with memory to spare it then waits only while others hold over 48 MiB (derived). The marked test is `a_long_fragmented_message_passes_a_long_upload`.
 A claim that grows with its message was not built: two messages that each held half of the ration would wait for each other.
 
 **Found by.** A tester, on real processes.

@@ -1,6 +1,5 @@
 """Eight keys fill all of a gateway's rations of memory at once, with whole blobs. It must stay under 500 MB."""
 # Runs alone
-# known bug open-18: FAILED: the gateway stays under 500 MB
 
 import contextlib
 import json

@@ -15,6 +15,7 @@ use larkspur_rollup::bundle::charged_bytes;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
+use super::memory::Memory;
 use super::quota::Quota;
 use super::readiness::StorePace;
 use super::refusal::PutRefusal;
@@ -70,12 +71,13 @@ pub(super) struct Admission {
 }
 
 impl Admission {
-    pub fn new(side: Side, slot: Duration, patience: Duration) -> Self {
+    pub fn new(side: Side, slot: Duration, patience: Duration, memory: &Memory) -> Self {
         assert!(patience >= 2 * slot, "a put needs a slot to wait for and a slot to be in");
         // Busy clients leave the last of these blobs to a quiet one. One alone gets a third of them.
         let blobs = (patience.as_millis() / slot.as_millis() + 1) as usize;
         let reserve = side.capacity_bytes() / RESERVE_ONE_IN;
-        let bytes = Ration::new("puts", blobs * side.capacity_bytes() + reserve, 0.5);
+        let bytes = Ration::new("puts", blobs * side.capacity_bytes() + reserve, 0.5)
+            .within(Some(memory.puts.clone()));
         Self {
             side,
             slot,

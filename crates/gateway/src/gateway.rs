@@ -15,6 +15,7 @@ use super::Clock;
 use super::admission::Admission;
 use super::durable::{Arrival, Outcomes};
 use super::last_offer::LastOffer;
+use super::memory::Memory;
 use super::offer::Builders;
 use super::order::Lines;
 use super::outbox::Outbox;
@@ -37,6 +38,8 @@ pub struct Gateway {
     pub keeper: Arc<Keeper>,
     /// What answers gets, and makes proofs.
     pub finder: Finder,
+    /// What each ration of memory may take.
+    pub memory: Memory,
     pub(crate) admission: Admission,
     pub(crate) lines: Lines,
     /// The durable puts that wait for their 202, which they get in the order of their tickets.
@@ -74,8 +77,10 @@ impl Gateway {
     ) -> Self {
         let (state, ledger) = (ledger.state.clone(), Arc::new(ledger.with_key(builders.key())));
         let keeper = Arc::new(Keeper::new(ledger.clone(), wanted.into()));
-        let finder = Finder::new(ledger.clone(), keeper.clone(), clock.clone());
-        let admission = Admission::new(network.side, network.timing.slot(), patience);
+        let (side, slot) = (network.side, network.timing.slot());
+        let memory = Memory::new(side, slot, patience);
+        let finder = Finder::new(ledger.clone(), keeper.clone(), clock.clone(), &memory);
+        let admission = Admission::new(side, slot, patience, &memory);
         Self {
             network,
             state,
@@ -86,6 +91,7 @@ impl Gateway {
             ledger,
             keeper,
             finder,
+            memory,
             admission,
             lines: Lines::default(),
             acknowledgements: Lines::default(),

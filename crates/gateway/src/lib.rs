@@ -13,6 +13,7 @@
 //!   finds a payload in recent blobs.
 //! - `order` confirms each client's puts in the order in which they came.
 //! - `retrieval` does that reading back, keeps the archive, and answers gets.
+//! - `memory` divides the memory for payloads.
 //! - `notebook` has the little that a gateway keeps outside its archive.
 
 mod admission;
@@ -21,6 +22,7 @@ mod config;
 mod durable;
 mod gateway;
 mod last_offer;
+mod memory;
 pub mod notebook;
 pub mod offer;
 mod order;
@@ -40,6 +42,7 @@ pub use self::admission::Client;
 pub use self::config::ArchiveConfig;
 pub use self::durable::PutStatus;
 pub use self::gateway::Gateway;
+pub use self::memory::Memory;
 pub use self::offer::root_cause;
 pub use self::quota::Quota;
 pub use self::readiness::Hindrance;

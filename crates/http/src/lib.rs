@@ -15,6 +15,7 @@
 
 mod accept;
 pub mod answers;
+pub mod budget;
 mod gate;
 pub mod http;
 mod party;

@@ -17,6 +17,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 
 use super::Party;
+use super::budget::Allowance;
 
 /// How long a party that has been overdue waits behind the others.
 const LAGGARD_FOR: Duration = Duration::from_secs(300);
@@ -27,8 +28,8 @@ const BACKLOGGED_AFTER: Duration = Duration::from_secs(5);
 /// How often the log says that claims are being revoked.
 const WARN_EVERY: Duration = Duration::from_secs(60);
 
-/// A capacity, and who holds or awaits how much of it.
-#[derive(Debug)]
+/// A capacity, and who holds or awaits how much of it. A clone is the same ration.
+#[derive(Clone, Debug)]
 pub struct Ration(Arc<Mutex<State>>);
 
 /// A part of the capacity, which is given back when this is dropped.
@@ -44,7 +45,12 @@ pub struct Claim {
 #[derive(Debug, Default)]
 struct State {
     name: String,
+    capacity_max: usize,
+    /// Less than that while other rations have borrowed much of the budget.
     capacity: usize,
+    allowance: Option<Allowance>,
+    /// What it has from the budget.
+    borrowed: usize,
     alpha: f64,
     free: usize,
     accounts: HashMap<Party, Account>,
@@ -85,9 +91,15 @@ type Ranked = ((bool, usize, u64), Party, u64, usize);
 impl Ration {
     /// A ration of `capacity`, of which one party alone can have `alpha / (1 + alpha)`. `name` is what the log calls it.
     pub fn new(name: impl Into<String>, capacity: usize, alpha: f64) -> Self {
-        let state =
-            State { name: name.into(), capacity, alpha, free: capacity, ..State::default() };
+        let (name, capacity_max, free) = (name.into(), capacity, capacity);
+        let state = State { name, capacity_max, capacity, alpha, free, ..State::default() };
         Self(Arc::new(Mutex::new(state)))
+    }
+
+    /// Has this ration, which is new, take part in a [budget](super::budget) if it has an `allowance`.
+    pub fn within(self, allowance: Option<Allowance>) -> Self {
+        self.0.lock().allowance = allowance;
+        self
     }
 
     /// What `party` holds.
@@ -110,13 +122,14 @@ impl Ration {
     /// The same, but the threshold holds even for a party's only claim if that would leave less than
     /// `reserve`. Otherwise a few parties, with one large claim each, could leave nothing for a quiet one.
     pub fn try_claim_sparing(&self, party: Party, weight: usize, reserve: usize) -> Option<Claim> {
-        let mut state = self.0.lock();
-        if weight > state.free || !state.allows(party, weight, reserve) {
-            return None;
-        }
-        let (claim, entry) = self.open(&mut state, party, weight);
-        state.grant(party, claim.serial, entry);
-        Some(claim)
+        self.0.lock().with_loan(|state| {
+            if weight > state.free || !state.allows(party, weight, reserve) {
+                return None;
+            }
+            let (claim, entry) = self.open(state, party, weight);
+            state.grant(party, claim.serial, entry);
+            Some(claim)
+        })
     }
 
     /// Waits until `party` can have `weight`, or the whole capacity if that is less.
@@ -125,14 +138,14 @@ impl Ration {
             let mut state = self.0.lock();
             let (claim, entry) = self.open(&mut state, party, weight);
             state.waiting.entry(party).or_default().insert(claim.serial, entry);
-            state.settle();
+            state.with_loan(State::settle);
             claim
         };
         while timeout(LOOK_EVERY, claim.news.changed()).await.is_err() {
             let mut state = self.0.lock();
             if state.looked_at.is_none_or(|at| at.elapsed() >= LOOK_EVERY) {
                 state.looked_at = Some(Instant::now());
-                state.settle();
+                state.with_loan(State::settle);
             }
         }
         claim
@@ -142,6 +155,7 @@ impl Ration {
     /// If none is free, an overdue claim is revoked, or else the idlest of the party with most.
     pub fn seize(&self, party: Party, grace: Duration) -> Option<Claim> {
         let mut state = self.0.lock();
+        assert!(state.allowance.is_none(), "what cannot be refused cannot be in a budget");
         if state.free == 0 {
             let idlest = |account: &Account| account.dues.first().map(|(_, serial)| *serial);
             let (loser, serial) = state.overdue().or_else(|| state.of_largest(0, idlest))?;
@@ -156,7 +170,7 @@ impl Ration {
     fn open(&self, state: &mut State, party: Party, weight: usize) -> (Claim, Entry) {
         state.serials += 1;
         let ((sender, news), serial) = (watch::channel(()), state.serials);
-        let (weight, came) = (weight.min(state.capacity), Instant::now());
+        let (weight, came) = (weight.min(state.capacity_max), Instant::now());
         let entry = Entry { weight, came, turn: serial, due: None, news: sender };
         (Claim { state: self.0.clone(), party, serial, news }, entry)
     }
@@ -190,7 +204,7 @@ impl Drop for Claim {
         let mut state = self.state.lock();
         state.take_waiting(self.party, self.serial);
         state.release(self.party, self.serial);
-        state.settle();
+        state.with_loan(State::settle);
     }
 }
 
@@ -220,6 +234,21 @@ impl State {
         if let Some(account) = self.accounts.get_mut(&party) {
             account.set_due(serial, due);
         }
+    }
+
+    /// Does `work` with all the capacity that the budget can lend now, and gives back what is then not held.
+    fn with_loan<T>(&mut self, work: impl FnOnce(&mut Self) -> T) -> T {
+        let Some(Allowance { unlent, own, spared }) = self.allowance.clone() else {
+            return work(self);
+        };
+        let mut unlent = unlent.lock();
+        let (held, lendable) = (self.capacity - self.free, *unlent + self.borrowed);
+        self.capacity = (own + lendable.saturating_sub(spared)).clamp(held, self.capacity_max);
+        self.free = self.capacity - held;
+        let done = work(self);
+        self.borrowed = (self.capacity - self.free).saturating_sub(own);
+        *unlent = lendable.checked_sub(self.borrowed).expect("only what is there is lent");
+        done
     }
 
     /// Whether `weight` more keeps `party` within the threshold. Its only claim is exempt, or a large

@@ -11,6 +11,7 @@ use futures_util::StreamExt;
 use tokio::time::timeout;
 
 use super::Party;
+use super::budget::Allowance;
 use super::http::Problem;
 use super::ration::{Claim, Pace, Ration};
 
@@ -34,6 +35,16 @@ impl Uploads {
         // The half is for short ones, which would otherwise displace a long one.
         let capacity = MEMORY_BYTES_MIN.max(longest_at_once * bytes_max + bytes_max / 2);
         Self { bytes_max, memory: Ration::new("bytes of unfinished uploads", capacity, 2.0) }
+    }
+
+    /// Has these uploads, which are new, take part in a budget.
+    pub fn within(self, allowance: Allowance) -> Self {
+        Self { memory: self.memory.within(Some(allowance)), ..self }
+    }
+
+    /// Uploads of 1 to `bytes_max` bytes, in the same memory as these.
+    pub fn up_to(&self, bytes_max: usize) -> Self {
+        Self { bytes_max, memory: self.memory.clone() }
     }
 
     /// The least that `body` will hold, unless that is too much already.

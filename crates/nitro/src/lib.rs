@@ -30,4 +30,4 @@ mod writer;
 
 pub use self::backend::Backend;
 pub use self::contract::{Contract, Earlier};
-pub use self::routes::routes;
+pub use self::routes::{Memory, routes};

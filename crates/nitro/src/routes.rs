@@ -17,6 +17,7 @@ use futures_util::{TryStreamExt, stream};
 use jsonrpsee_types::Id;
 use larkspur_gateway::Client;
 use larkspur_http::answers;
+use larkspur_http::budget::Allowance;
 use larkspur_http::http::{Caller, Problem, Upgraded};
 use larkspur_http::ration::{Claim, Ration};
 use larkspur_http::uploads::{Uploads, drain};
@@ -51,6 +52,16 @@ const SOCKET_CALLS_MAX: usize = 16;
 /// How long a batch's answer waits behind others on its socket. It is then made again in its turn.
 const QUEUED_MAX: Duration = Duration::from_secs(10);
 
+/// The memory that this route shares with a gateway's others.
+pub struct Memory<'a> {
+    /// For requests.
+    pub uploads: &'a Uploads,
+    /// For what slow readers keep.
+    pub parts: Arc<Ration>,
+    /// For batches that come in chunks.
+    pub streams: Option<Allowance>,
+}
+
 pub(crate) struct Provider<B> {
     backend: B,
     contract: Contract,
@@ -66,18 +77,19 @@ pub fn routes<S: Clone + Send + Sync + 'static>(
     backend: impl Backend,
     contract: Contract,
     slot: Duration,
+    memory: Memory,
 ) -> Router<S> {
-    let provider = Provider::new(backend, contract, slot);
+    let provider = Provider::new(backend, contract, slot, memory);
     Router::new().route("/nitro", post(over_http).get(upgrade)).with_state(Arc::new(provider))
 }
 
 impl<B: Backend> Provider<B> {
-    pub fn new(backend: B, contract: Contract, slot: Duration) -> Self {
-        let writer = Writer::new(backend.payload_bytes_max(), slot);
+    pub fn new(backend: B, contract: Contract, slot: Duration, memory: Memory) -> Self {
+        let writer = Writer::new(backend.payload_bytes_max(), slot, memory.streams);
         let request_bytes_max = 2 * writer.bytes_max.max(CERTIFICATE_BYTES_MAX) + ENVELOPE_BYTES;
         Self {
-            uploads: Uploads::new(request_bytes_max, 1),
-            parts: Arc::new(answers::parts_ration(writer.bytes_max)),
+            uploads: memory.uploads.up_to(request_bytes_max),
+            parts: memory.parts,
             sockets: Ration::new("Nitro's sockets", SOCKETS_MAX, 1.0),
             backend,
             contract,

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use larkspur_http::Party;
+use larkspur_http::budget::Allowance;
 use larkspur_http::ration::{Claim, Ration};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::time::Instant;
@@ -44,14 +45,15 @@ struct Stream {
 
 impl Streams {
     /// Streams of up to `bytes_max`, which the caller enforces.
-    pub fn new(bytes_max: usize) -> Self {
+    pub fn new(bytes_max: usize, allowance: Option<Allowance>) -> Self {
         Self {
             open: Mutex::default(),
             memory: Ration::new(
                 "bytes of unfinished Nitro streams",
                 LONGEST_AT_ONCE * bytes_max,
                 1.0,
-            ),
+            )
+            .within(allowance),
             least_bytes: bytes_max / SHORTEST_ONE_IN,
         }
     }
@@ -126,7 +128,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_stream_is_its_owners() {
-        let streams = Streams::new(100);
+        let streams = Streams::new(100, None);
         let id = streams.start(OWNER, START, 0).unwrap();
         assert_eq!(streams.add(OTHER, id, 1, b"x"), Err(UNKNOWN));
         assert_eq!(streams.finish(OTHER, id).err(), Some(UNKNOWN));
@@ -139,7 +141,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn abandoned_streams_leave_room_and_lapse() {
-        let streams = Streams::new(100);
+        let streams = Streams::new(100, None);
         let ids = Vec::from_iter((0..99).map_while(|_| streams.start(OWNER, START, 0).ok()));
         assert_eq!(ids.len(), 10);
         assert!(streams.start(OTHER, START, 0).is_ok());

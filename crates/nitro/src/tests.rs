@@ -10,7 +10,9 @@ use jsonrpsee_types::Id;
 use larkspur_gateway::retrieval::finder::GetRefusal;
 use larkspur_gateway::{Client, PutRefusal};
 use larkspur_http::Party;
+use larkspur_http::answers::parts_ration;
 use larkspur_http::ration::{Claim, Ration};
+use larkspur_http::uploads::Uploads;
 use larkspur_relay::{Ethereum, EthereumError, Transport};
 use larkspur_rollup::bundle::{Payload, pack};
 use larkspur_rollup::commitment::Commitment;
@@ -24,7 +26,7 @@ use crate::calls::{Call, Read, Wanted, Write};
 use crate::contract::{Earlier, unix_s};
 use crate::failure::Failure;
 use crate::reader::{self, is_valid_now};
-use crate::routes::Provider;
+use crate::routes::{Memory, Provider};
 use crate::socket::Output;
 use crate::writer::Writer;
 use crate::{Backend, Contract};
@@ -279,7 +281,9 @@ impl Backend for Archive {
 async fn an_answer_is_made_again_without_ethereum() {
     let (node, memory) = (Arc::new(FailingNode::default()), Arc::new(Ration::new("gets", 1, 1.0)));
     let contract = Contract { ethereum: Ethereum(node.clone()), ..settled().contract() };
-    let provider = Arc::new(Provider::new(Archive(memory.clone()), contract, SLOT));
+    let parts = Arc::new(parts_ration(Archive(memory.clone()).payload_bytes_max()));
+    let shared = Memory { uploads: &Uploads::new(1, 1), parts, streams: None };
+    let provider = Arc::new(Provider::new(Archive(memory.clone()), contract, SLOT, shared));
     let read = Read {
         certificate: NitroCertificate { anchor: [2; 32], proof: proof() },
         wanted: Wanted::Batch { block: [9; 32], as_payload: true, as_preimage: false },
@@ -311,7 +315,7 @@ async fn each_overdue_step_sends_the_poster_to_ethereum() {
         (Model { is_relayed: true, ..unrelayed }, 25),
     ] {
         let began = Instant::now();
-        let answer = model.answer(&Writer::new(1000, SLOT), Write::Store(BATCH)).await;
+        let answer = model.answer(&Writer::new(1000, SLOT, None), Write::Store(BATCH)).await;
         assert!(matches!(answer, Err(Failure::Fallback(_))), "{answer:?}");
         assert_eq!(began.elapsed(), Duration::from_mins(minutes));
     }
@@ -320,7 +324,7 @@ async fn each_overdue_step_sends_the_poster_to_ethereum() {
 #[tokio::test(start_paused = true)]
 async fn neither_an_old_head_nor_a_past_term_fails_a_batch_that_has_settled() {
     for model in [Model { head_time: 1000, ..settled() }, Model { term: NEWEST - 1, ..settled() }] {
-        model.answer(&Writer::new(1000, SLOT), Write::Store(BATCH)).await.unwrap();
+        model.answer(&Writer::new(1000, SLOT, None), Write::Store(BATCH)).await.unwrap();
     }
 }
 
@@ -330,7 +334,7 @@ async fn a_lagging_node_neither_fails_a_store_nor_shows_an_expiry() {
     let store = async |behind| {
         let ethereum = Ethereum(Arc::new(Pool { ahead, behind }));
         let contract = Contract { ethereum, ..ahead.contract() };
-        Writer::new(1000, SLOT)
+        Writer::new(1000, SLOT, None)
             .answer(&ahead, &contract, &client(), Write::Store(BATCH), None)
             .await
     };
@@ -366,7 +370,7 @@ async fn a_node_without_old_blocks_empties_no_batch_of_an_unlisted_contract() {
 
 #[tokio::test(start_paused = true)]
 async fn a_batch_that_is_just_too_long_lowers_the_limit() {
-    let writer = Writer::new(1000, SLOT);
+    let writer = Writer::new(1000, SLOT, None);
     for (length, limit) in [(2000, 1000), (1003, 744)] {
         let answer = settled().answer(&writer, Write::Store(vec![0; length].into())).await;
         assert_eq!(answer, Err(Failure::TooLarge));
@@ -391,7 +395,7 @@ async fn only_a_block_from_after_the_call_shows_that_a_true_root_is_lacking() {
 #[tokio::test(start_paused = true)]
 async fn nothing_is_stored_or_judged_on_an_arbitrum_chain() {
     let model = Model { is_arbitrum: true, ..settled() };
-    let stored = model.answer(&Writer::new(1000, SLOT), Write::Store(BATCH)).await;
+    let stored = model.answer(&Writer::new(1000, SLOT, None), Write::Store(BATCH)).await;
     let early = NitroCertificate { anchor: [2; 32], proof: proof() };
     let judged = Model { is_relayed: false, ..model }.contract().judge(&early, [9; 32]).await;
     assert!(matches!((stored, judged), (Err(Failure::NotNow(_)), Err(Failure::NotNow(_)))));
@@ -435,7 +439,7 @@ async fn a_shared_anchor_empties_no_batch_of_an_unlisted_contract() {
 async fn nothing_is_valid_or_stored_while_a_served_contract_is_unlisted() {
     let contract = Contract { has_unlisted: Some(true), ..settled().contract() };
     assert_unjudged(&contract, &NitroCertificate { anchor: [2; 32], proof: proof() }).await;
-    let writer = Writer::new(1000, SLOT);
+    let writer = Writer::new(1000, SLOT, None);
     let stored = writer.answer(&settled(), &contract, &client(), Write::Store(BATCH), None).await;
     assert!(matches!(stored, Err(Failure::Fallback(_))), "{stored:?}");
 }
@@ -446,7 +450,8 @@ async fn a_batch_whose_last_read_would_be_empty_goes_to_ethereum() {
         // Nitro's byte for Brotli, the header of a block that is not compressed, that block, and an empty last one.
         let header = ((length as u32 - 6) << 4 | 1 << 20).to_le_bytes();
         let batch = [&[0], &header[..3], &vec![7; length - 5], &[3]].concat();
-        let answer = settled().answer(&Writer::new(1000, SLOT), Write::Store(batch.into())).await;
+        let answer =
+            settled().answer(&Writer::new(1000, SLOT, None), Write::Store(batch.into())).await;
         assert!(
             matches!((&answer, is_provable), (Ok(_), true) | (Err(Failure::Fallback(_)), false)),
             "{answer:?}"
@@ -457,7 +462,7 @@ async fn a_batch_whose_last_read_would_be_empty_goes_to_ethereum() {
 #[tokio::test(start_paused = true)]
 #[ignore = "known bug open-2: BROKEN: the prover's contract calls a stored batch invalid"]
 async fn nothing_is_stored_for_a_prover_with_another_contract() {
-    let stored = settled().answer(&Writer::new(1000, SLOT), Write::Store(BATCH)).await;
+    let stored = settled().answer(&Writer::new(1000, SLOT, None), Write::Store(BATCH)).await;
     let provers = Contract { address: Hex([3; 20]), ..settled().contract() };
     let judged = provers.judge_now(&NitroCertificate { anchor: [2; 32], proof: proof() }).await;
     assert!(

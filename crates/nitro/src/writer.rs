@@ -6,6 +6,7 @@ use std::time::Duration;
 use brotli_decompressor::Decompressor;
 use bytes::Bytes;
 use larkspur_gateway::{Client, PutRefusal};
+use larkspur_http::budget::Allowance;
 use larkspur_http::ration::Claim;
 use larkspur_runtime::compute::compute;
 use larkspur_settlement::NitroCertificate;
@@ -48,10 +49,10 @@ pub(crate) struct Writer {
 
 impl Writer {
     /// A writer on a network with these limits on a payload, and this length of a `slot`.
-    pub fn new(payload_bytes_max: usize, slot: Duration) -> Self {
+    pub fn new(payload_bytes_max: usize, slot: Duration, streams: Option<Allowance>) -> Self {
         let bytes_max = payload_bytes_max.min(BATCH_BYTES_MAX);
         let shortened = Mutex::new((bytes_max, Instant::now()));
-        Self { bytes_max, shortened, streams: Streams::new(bytes_max), slot }
+        Self { bytes_max, shortened, streams: Streams::new(bytes_max, streams), slot }
     }
 
     pub async fn answer(
@@ -231,7 +232,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn small_blobs_shorten_batches_for_a_while() {
-        let writer = Writer::new(32 << 20, Duration::from_secs(12));
+        let writer = Writer::new(32 << 20, Duration::from_secs(12), None);
         assert_eq!(writer.refuse(PutRefusal::TooLargeForNow, 10 << 20), Failure::TooLarge);
         assert_eq!(writer.bytes_max_now(), 5 << 20);
         tokio::time::advance(SHORT_FOR).await;
@@ -240,7 +241,7 @@ mod tests {
 
     #[test]
     fn a_quota_shortens_only_its_own_batches() {
-        let writer = Writer::new(50_000, Duration::from_secs(12));
+        let writer = Writer::new(50_000, Duration::from_secs(12), None);
         let quota = larkspur_gateway::Quota::new(10_000, Duration::from_hours(1));
         let party = larkspur_http::Party::Key([1; 32]);
         let client = Client { party, name: String::new(), quota: Some(quota.into()) };
@@ -251,7 +252,7 @@ mod tests {
 
     #[test]
     fn only_a_failing_network_sends_the_poster_to_ethereum() {
-        let writer = Writer::new(100, Duration::from_secs(12));
+        let writer = Writer::new(100, Duration::from_secs(12), None);
         let falls_back = |refusal| matches!(writer.refuse(refusal, 1), Failure::Fallback(_));
         assert!(falls_back(PutRefusal::Late) && falls_back(PutRefusal::Stuck));
         assert!(!falls_back(PutRefusal::Overloaded) && !falls_back(PutRefusal::NoArchive));

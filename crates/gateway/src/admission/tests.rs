@@ -9,7 +9,8 @@ use super::*;
 const BLOB: usize = Side::MIN.capacity_bytes();
 
 fn admission() -> Admission {
-    Admission::new(Side::MIN, SLOT, Duration::from_secs(64))
+    let patience = Duration::from_secs(64);
+    Admission::new(Side::MIN, SLOT, patience, &Memory::new(Side::MIN, SLOT, patience))
 }
 
 fn client(key: u8) -> Client {

@@ -46,6 +46,7 @@ use super::index::Volume;
 use super::keeper::Keeper;
 use super::ledger::Ledger;
 use super::record::{Evidence, Listing, Record};
+use crate::memory::Memory;
 use crate::shared_work::SharedWork;
 use crate::{Clock, FINALITY_MAX};
 
@@ -105,10 +106,11 @@ pub struct Finder {
 
 impl Finder {
     /// A finder that searches `ledger`, and has `keeper` fetch what the archive lacks.
-    pub fn new(ledger: Arc<Ledger>, keeper: Arc<Keeper>, clock: Clock) -> Self {
+    pub fn new(ledger: Arc<Ledger>, keeper: Arc<Keeper>, clock: Clock, memory: &Memory) -> Self {
         let scale =
             ledger.archive.network.side.capacity_bytes().div_ceil(Side::FULL.capacity_bytes());
-        let memory = Ration::new("bytes of unread answers", scale * MEMORY_BYTES_MAX, 2.0);
+        let memory = Ration::new("bytes of unread answers", scale * MEMORY_BYTES_MAX, 2.0)
+            .within(Some(memory.gets.clone()));
         let [readers, volumes] =
             [READS_MAX, VOLUMES_AT_ONCE as usize].map(|count| Ration::new("reads", count, 1.0));
         Self {
