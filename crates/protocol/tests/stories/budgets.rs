@@ -57,6 +57,34 @@ fn a_greedy_sampler_gets_its_share_and_the_next_asker_is_still_served() {
 }
 
 #[test]
+fn replays_after_a_restart_cost_their_sender_no_answer() {
+    const SENDER: Who = 1;
+    let answered = |restarts: bool| {
+        let (mut net, band) = custodian();
+        let column = Column(band.lines().next().unwrap().index());
+        let ask = Message::Ask { slot: 0, position: Position { row: Row(3), column }, count: 1 };
+        let recorded = [(); 3].map(|()| net.population.datagram(SENDER, NODE, 0, &ask));
+        let replay = |net: &mut TestNet| {
+            for bytes in recorded.iter().cycle().take(300) {
+                net.deliver(net.population.address(SENDER), NODE, bytes.clone());
+                net.run_for(ms(1));
+            }
+            net.mail(SENDER).iter().filter(|message| matches!(message, Message::Cells(_))).count()
+        };
+        assert_eq!(replay(&mut net), recorded.len());
+        if restarts {
+            // A new run that knows nothing of the last, and has the same slot and columns.
+            (net, _) = custodian();
+        }
+        assert_eq!(replay(&mut net), if restarts { recorded.len() } else { 0 });
+        pester(&mut net, SENDER, ask, |message| matches!(message, Message::Cells(_)))
+    };
+    let without_a_restart = answered(false);
+    assert!(without_a_restart > 0);
+    assert_eq!(answered(true), without_a_restart);
+}
+
+#[test]
 fn a_request_for_a_cell_outside_the_band_or_the_grid_is_dropped() {
     let (mut net, band) = custodian();
     let column = band.lines().next().unwrap().index();
