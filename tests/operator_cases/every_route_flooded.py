@@ -53,7 +53,7 @@ def every_route() -> list[bytes]:
         path = new_path.replace("/put/{commitment}", "/put/{id}").format(**VALUES) or path
         if method:
             requests.append(request(method.upper(), path, bodies.get(path, b"{}") if method == "post" else b""))
-    check(len(requests) > 40, f"the document has {len(requests)} routes")
+    check(len(requests) == document.count("operationId:") > 40, f"the document has {len(requests)} routes")
     return requests
 
 
