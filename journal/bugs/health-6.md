@@ -8,7 +8,10 @@
 
 **Rejected.** Counting puts that time out: a client can cause those, and a gateway with no traffic would never recover. Always demanding the rate for a whole blob: that takes out a gateway whose rollup's short puts all succeed.
 
-**Not covered.** A narrow uplink shows only after a first put has failed, and is forgotten after half an hour. Reads are not timed.
+**Second fix.** Reads counted as no slower than writes. With writes of 2 s and reads of 8 s, every put failed and the gateway stayed ready (simulated). A read is now timed in each slot, at the cost of that request. `slow_reads_make_a_gateway_unready` failed before.
+Near the limit the estimate still errs: with instant writes and reads of 9 s it passes (derived), and three puts of four failed (simulated).
+
+**Still open.** A narrow uplink shows only after a first put has failed, and is forgotten after half an hour. To remember it until a probe passes would let one put that is too long take a gateway out for good. The marked test is `a_narrow_uplink_is_not_forgotten`.
 
 **Test.** `slow_requests_make_a_gateway_unready` in `hard_cases/readiness/probes.rs`. `a_narrow_uplink_makes_a_gateway_unready` drives the probe alone, since the stories' blobs are too short for such a put.
 

@@ -107,11 +107,9 @@ impl StorePace {
     }
 }
 
-/// Whether a put's requests to `archive` would take longer than `budget`. Reads count as no slower than writes.
+/// Whether a put's requests to `archive` would take longer than `budget`.
 async fn are_requests_slow(archive: &Archive, budget: Duration) -> bool {
     let Some(write) = archive.time_a_write().await else { return false };
-    write * REQUESTS_IN_A_ROW > budget && {
-        let read = archive.time_a_read().await.unwrap_or(write).min(write);
-        write * WRITES_IN_A_ROW + read * (REQUESTS_IN_A_ROW - WRITES_IN_A_ROW) > budget
-    }
+    let read = archive.time_a_read().await.unwrap_or(write);
+    write * WRITES_IN_A_ROW + read * (REQUESTS_IN_A_ROW - WRITES_IN_A_ROW) > budget
 }

@@ -8,6 +8,8 @@ struct Distant {
     delay: Mutex<Duration>,
     /// What a write takes besides.
     write_delay: Mutex<Duration>,
+    /// What a read takes besides.
+    read_delay: Mutex<Duration>,
     time_per_kb: Mutex<Duration>,
     uplink: tokio::sync::Mutex<()>,
 }
@@ -15,7 +17,7 @@ struct Distant {
 #[async_trait]
 impl Store for Distant {
     async fn get(&self, name: &str) -> Result<Option<Bytes>, Failure> {
-        let delay = *self.delay.lock().unwrap();
+        let delay = *self.delay.lock().unwrap() + *self.read_delay.lock().unwrap();
         sleep(delay).await;
         self.shelf.get(name).await
     }
@@ -38,9 +40,16 @@ impl Store for Distant {
 
 /// A gateway that runs its probes, on a store that is quick so far.
 async fn start_distant(world: &World) -> (Running, Arc<Distant>) {
-    let (chain, (delay, write_delay, time_per_kb, uplink)) =
+    let (chain, (delay, write_delay, read_delay, time_per_kb, uplink)) =
         (world.chain.clone(), Default::default());
-    let store = Arc::new(Distant { shelf: Shelf::new(), delay, write_delay, time_per_kb, uplink });
+    let store = Arc::new(Distant {
+        shelf: Shelf::new(),
+        delay,
+        write_delay,
+        read_delay,
+        time_per_kb,
+        uplink,
+    });
     let (archive, mut state) = (Archive::new(store.clone(), NETWORK), NodeState::default());
     let ledger = Ledger::new(archive, state.clone(), chain.clone(), VOLUME_SLOTS);
     let (timed, patience) = (chain.clone(), USUAL.patience);
@@ -90,6 +99,41 @@ async fn slow_requests_make_a_gateway_unready() {
         assert_stays(&running, is_ready).await;
         let payload = Payload::new(delay_s.to_string().into());
         assert_eq!(running.gateway.put(&client(0), &payload).await.is_ok(), is_ready);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_reads_make_a_gateway_unready() {
+    let world = World::new().await;
+    let (running, store) = start_distant(&world).await;
+    *store.write_delay.lock().unwrap() = 2 * SECOND;
+    for (delay_s, is_ready) in [(2, true), (8, false), (0, true)] {
+        *store.read_delay.lock().unwrap() = delay_s * SECOND;
+        sleep(10 * SLOT).await;
+        assert_stays(&running, is_ready).await;
+        let payload = Payload::new(delay_s.to_string().into());
+        assert_eq!(running.gateway.put(&client(0), &payload).await.is_ok(), is_ready);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "known bug health-6: BROKEN: it is ready, and its uplink is still too narrow"]
+async fn a_narrow_uplink_is_not_forgotten() {
+    let world = World::new().await;
+    let (running, store) = start_distant(&world).await;
+    *store.time_per_kb.lock().unwrap() = SECOND / 4;
+    let pace = crate::readiness::StorePace::default();
+    pace.note_taken_on(20_000, USUAL.patience);
+    pace.note_late();
+    let story = async {
+        sleep(3 * SLOT).await;
+        assert!(pace.is_too_slow(), "set-up");
+        sleep(RETENTION).await;
+        assert!(pace.is_too_slow(), "BROKEN: it is ready, and its uplink is still too narrow");
+    };
+    tokio::select! {
+        () = story => {}
+        () = pace.watch(&running.gateway.ledger.archive, 3 * SECOND) => {}
     }
 }
 
