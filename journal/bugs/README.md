@@ -62,5 +62,4 @@ These are suspicions from reading, or things seen once. None has a test that fai
 - Node's `fetch` probably gives up after 300 s, before the TypeScript client's own limit.
 - A node that was never in a set said 200 while a `get` through it failed.
 - The builder's `view_share` counts validators, and not their stake.
-- Seed 4142 of the gateway's histories gave a wrong 404 before the fixes of archive-37 to 42, with a false decision and a restore. It passes now, but was not traced, and may only have changed its course.
 - `tests/at-home` failed once in four runs, where `doctor` must fail behind a closed NAT. The cause is unknown.

@@ -17,7 +17,7 @@ mod listings;
 mod reads;
 mod refusal;
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeSet, HashMap};
 use std::future::ready;
 use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -33,6 +33,7 @@ use larkspur_rollup::bundle::{Digest, Payload};
 use larkspur_rollup::commitment::{Commitment, Place};
 use larkspur_rollup::proof::{Proof, TableColumns};
 use larkspur_runtime::compute::compute;
+use larkspur_wire::HeaderId;
 use tokio::sync::OnceCell;
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -66,7 +67,7 @@ const VOLUMES_AT_ONCE: u32 = 16;
 const PATIENCE: Duration = Duration::from_secs(60);
 /// For how many slots a get waits for the ledger to grow: for the next slot to start, and to be decided.
 const LEDGER_WAIT_SLOTS: u32 = 2;
-/// How many false listings are remembered, at 40 bytes each. One more has them all forgotten.
+/// How many false listings are remembered, at 72 bytes each. One more has them all forgotten.
 const FALSE_LISTINGS_MAX: usize = 200_000;
 
 type Result<T, E = GetRefusal> = std::result::Result<T, E>;
@@ -101,7 +102,8 @@ pub struct Finder {
     reads: SharedWork<(u64, Digest, Range<usize>, bool), Result<Read>>,
     /// The slots that the index gives for a digest, and that do not have it. Finding that out can
     /// take the read of a whole blob, so a get that runs out of time leaves less to do for the next.
-    false_listings: Mutex<HashSet<(u64, Digest)>>,
+    /// Each has the header of the blob that was looked at, since a false record can be replaced.
+    false_listings: Mutex<HashMap<(u64, Digest), HeaderId>>,
 }
 
 impl Finder {
@@ -313,9 +315,7 @@ impl Finder {
     /// Reads the payload from the blob of `slot`. "Unknown" means that the ledger's record of that
     /// slot does not list it or lists it falsely, and a gap that there is no record.
     async fn try_slot(&self, slot: u64, query: &Query<'_>) -> Result<Found> {
-        if self.false_listings().contains(&(slot, query.digest)) {
-            return Err(GetRefusal::Unknown);
-        }
+        let refuted = self.false_listings().get(&(slot, query.digest)).copied();
         let place_in = |record: &Record| {
             let place = record.place_of(query.digest).filter(|place| !place.range.is_empty());
             place.filter(|place| query.place.is_none_or(|wanted| wanted == place))
@@ -328,12 +328,16 @@ impl Finder {
         };
         let record = match known {
             Some(record) => record,
+            // If another record has taken this one's place, the digest's pointer rules out a 404.
+            None if refuted.is_some() && query.place.is_none() => return Err(GetRefusal::Unknown),
             None => Arc::new(self.archived_record(slot).await?),
         };
-        let (Some(place), Some(listing)) = (place_in(&record), &record.blob) else {
+        let listing = record.blob.as_ref().filter(|blob| Some(blob.header) != refuted);
+        let listing = listing.ok_or(GetRefusal::Unknown)?;
+        let Some(place) = place_in(&record) else {
             // Thousands of records may list a digest that only starts alike.
             if query.place.is_none() {
-                self.false_listings().insert((slot, query.digest));
+                self.false_listings().insert((slot, query.digest), listing.header);
             }
             return Err(GetRefusal::Unknown);
         };
@@ -352,7 +356,7 @@ impl Finder {
             if is_pending {
                 return GetRefusal::Behind;
             }
-            self.false_listings().insert((slot, query.digest));
+            self.false_listings().insert((slot, query.digest), listing.header);
             GetRefusal::Unknown
         };
         let (around, evidence) =
@@ -413,7 +417,7 @@ impl Finder {
         })
     }
 
-    fn false_listings(&self) -> MutexGuard<'_, HashSet<(u64, Digest)>> {
+    fn false_listings(&self) -> MutexGuard<'_, HashMap<(u64, Digest), HeaderId>> {
         let mut listings = self.false_listings.lock().unwrap_or_else(PoisonError::into_inner);
         if listings.len() > FALSE_LISTINGS_MAX {
             listings.clear();

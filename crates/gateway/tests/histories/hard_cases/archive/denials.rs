@@ -190,3 +190,24 @@ async fn a_probe_that_was_never_written_denies_no_outcome() {
     shelf.remove_all("probes/");
     assert_eq!(running.gateway.status(id).await, Err(PutRefusal::NoArchive));
 }
+
+#[tokio::test(start_paused = true)]
+async fn what_a_false_record_left_out_is_served_once_that_is_replaced() {
+    let (world, shelf) = (World::new().await, Shelf::new());
+    let setup = Setup { volume_slots: 4, ..USUAL };
+    let slot = recorded_falsely(&world, &shelf, setup).await;
+    let archive = Archive::new(shelf.clone(), NETWORK);
+    // An attempt to enter the true record leaves this behind.
+    archive.put_slot_of(batch().digest, slot).await.unwrap();
+    let running = world.start(&shelf, setup);
+    sleep(2 * SLOT).await;
+    assert!(running.get(batch().digest).await.is_err(), "set-up");
+    shelf.remove(&format!("slots/{slot}"));
+    let truth = world.chain.truth().decisions[slot as usize].0.clone();
+    assert!(tell(&running.gateway, &truth).await, "set-up");
+    sleep(2 * SLOT).await;
+    let place = archive.record(slot).await.unwrap().place_of(batch().digest).unwrap();
+    for name in [Commitment::Generic(place, batch().digest), Commitment::Keccak(batch().digest)] {
+        assert_eq!(running.ask(&name).await, Ok(batch().bytes), "{name}");
+    }
+}
