@@ -5,6 +5,8 @@
 //!
 //! Invariant: no offer is made for a slot until the archive has that slot or a later one.
 
+mod lost_notes;
+
 use std::time::Duration;
 
 use larkspur_builder::offer_stands;
@@ -65,15 +67,6 @@ impl Gateway {
     /// The same, if the notebook's trails do not reach that far.
     pub(crate) fn unknown_offers_lapse(&self) -> Option<Time> {
         self.earlier_offers_lapse().filter(|lapses| !self.trails.has_recalled(*lapses))
-    }
-
-    /// Tells the keeper whether the archive shows that `data_dir` has lost notes of earlier runs.
-    pub(crate) async fn look_for_lost_notes(&self) {
-        let started = (self.clock)();
-        self.recalled().await;
-        self.last_offer_of_earlier_runs().await;
-        let are_lost = self.ledger.notebook.has_files() && self.unknown_offers_lapse().is_some();
-        self.keeper.salvage(are_lost.then_some(started)).await;
     }
 
     /// Returns once the archive shows that offers may be made for the slot of `info`.

@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `archive` | the identity of the gateway's archive, and then its origin and its reach |
 //! | `salvage` | when these notes were last found to have been lost |
+//! | `stamp` | what tells this very file from a copy, and then the identity of the archive |
 //! | `pace` | the machine's boot, when the most punctual announcement was due, and the uptime when it came |
 //! | `receipts/SLOT` | a receipt that the archive has had for that slot |
 //! | `disputes/SLOT` | a record that the consensus client's decision on that slot has contradicted |

@@ -4,6 +4,7 @@ use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
 
 /// The end of the name of a file that is not yet whole.
 pub(crate) const DRAFT: &str = ".new";
@@ -25,6 +26,14 @@ pub(crate) trait Files: Send + Sync {
         self.store(name, text.as_bytes())
     }
     fn remove(&self, name: &str) -> io::Result<()>;
+    /// A word that tells a file from any copy of it, or from an earlier file of its name.
+    fn birth(&self, _name: &str) -> io::Result<String> {
+        Ok(String::new())
+    }
+    /// Replaces a file with a new one, which has a line with its own birth, and then `text`.
+    fn stamp(&self, name: &str, text: &str) -> io::Result<()> {
+        self.replace(name, &format!("{}\n{text}", self.birth(name)?))
+    }
     /// Makes the names in `folder` durable. A run that was killed may have left some that are not.
     fn sync(&self, folder: &str) -> io::Result<()>;
     /// Whether a call can block its thread.
@@ -70,6 +79,21 @@ impl Folder {
         is_locked.then(|| self.0.join(name)).ok_or_else(|| io::Error::other("it has been replaced"))
     }
 
+    /// Replaces the file `name` with a new one that `fill` has written, or leaves it as it was.
+    fn write_anew(
+        &self,
+        name: &str,
+        fill: impl FnOnce(&mut File) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let (draft, path) = (self.writable(&format!("{name}{DRAFT}"))?, self.0.join(name));
+        fs::create_dir_all(path.parent().unwrap_or(&self.0))?;
+        let mut file = File::create(&draft)?;
+        let written = fill(&mut file).and_then(|()| file.sync_data());
+        written.inspect_err(|_| _ = fs::remove_file(&draft))?;
+        fs::rename(draft, &path)?;
+        self.sync_above(&path)
+    }
+
     /// Syncs the folders that lead to `file`, from `data_dir` on.
     fn sync_above(&self, file: &Path) -> io::Result<()> {
         let data_dir = data_dir_of(&self.0);
@@ -100,13 +124,15 @@ impl Files for Folder {
     }
 
     fn store(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
-        let (draft, path) = (self.writable(&format!("{name}{DRAFT}"))?, self.0.join(name));
-        fs::create_dir_all(path.parent().unwrap_or(&self.0))?;
-        let mut file = File::create(&draft)?;
-        let written = file.write_all(bytes).and_then(|()| file.sync_data());
-        written.inspect_err(|_| _ = fs::remove_file(&draft))?;
-        fs::rename(draft, &path)?;
-        self.sync_above(&path)
+        self.write_anew(name, |file| file.write_all(bytes))
+    }
+
+    fn birth(&self, name: &str) -> io::Result<String> {
+        Ok(birth_of(&fs::metadata(self.0.join(name))?))
+    }
+
+    fn stamp(&self, name: &str, text: &str) -> io::Result<()> {
+        self.write_anew(name, |file| write!(file, "{}\n{text}", birth_of(&file.metadata()?)))
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
@@ -119,6 +145,13 @@ impl Files for Folder {
     fn sync(&self, folder: &str) -> io::Result<()> {
         or_nothing(self.sync_above(&self.0.join(folder).join("any")))
     }
+}
+
+/// The time at which a file was made, which no copy keeps and no change of owner alters. Where the
+/// file system has no such time, it is the inode's number.
+fn birth_of(file: &fs::Metadata) -> String {
+    let made = file.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+    made.map_or(file.ino().into(), |time| time.as_nanos()).to_string()
 }
 
 fn or_nothing<T: Default>(outcome: io::Result<T>) -> io::Result<T> {

@@ -12,6 +12,7 @@ use super::Files;
 #[derive(Default)]
 pub(crate) struct Memory {
     files: Mutex<BTreeMap<String, Vec<u8>>>,
+    restores: Mutex<u64>,
     is_unlistable: Mutex<bool>,
     unreadable: Mutex<Option<&'static str>>,
     unwritable: Mutex<Option<&'static str>>,
@@ -23,7 +24,14 @@ impl Memory {
         self.files.lock().clone()
     }
 
+    /// Copies files back, as from a backup.
     pub fn restore(&self, copy: BTreeMap<String, Vec<u8>>) {
+        *self.restores.lock() += 1;
+        self.roll_back(copy);
+    }
+
+    /// Has the very same files be as they were, as a snapshot of their volume does.
+    pub fn roll_back(&self, copy: BTreeMap<String, Vec<u8>>) {
         *self.files.lock() = copy;
     }
 
@@ -89,6 +97,10 @@ impl Files for Memory {
         check(&self.unwritable, name)?;
         self.files.lock().remove(name);
         Ok(())
+    }
+
+    fn birth(&self, _: &str) -> io::Result<String> {
+        Ok(self.restores.lock().to_string())
     }
 
     fn sync(&self, _: &str) -> io::Result<()> {

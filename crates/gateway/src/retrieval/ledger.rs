@@ -302,7 +302,15 @@ impl Ledger {
         };
         let record = self.draft(decision).await?;
         room?;
-        self.write_record(&record, is_given_up).await.map(|()| record)
+        self.write_record(&record, is_given_up).await?;
+        // It is news once the record is taken in.
+        self.catalogue.send_if_modified(|catalogue| {
+            let written = (record.slot(), record.start);
+            catalogue.oldest_written =
+                Some(catalogue.oldest_written.unwrap_or(written).min(written));
+            false
+        });
+        Ok(record)
     }
 
     async fn write_record(&self, record: &Record, is_given_up: bool) -> Result<(), Unentered> {

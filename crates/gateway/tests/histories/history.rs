@@ -3,6 +3,7 @@
 mod early_gets;
 mod faults;
 mod operations;
+mod restores;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
@@ -64,6 +65,10 @@ pub struct History {
     early: Option<StdRng>,
     /// Draws the faults of [`Self::operate`], in the histories that have them.
     operator: Option<operations::Operator>,
+    /// Draws the faults of [`Self::go_back`], in the histories that have them.
+    restorer: Option<restores::Restorer>,
+    /// How likely the first gateway is to be misled about a stormy slot, with the further faults.
+    misleading: f64,
     /// A gateway that has just begun an archive of its own.
     newcomer: Option<Process>,
     /// The puts that have begun, each with its gateway. One is in progress while its `Weak` is alive.
@@ -97,6 +102,8 @@ impl History {
             further,
             early: None,
             operator: None,
+            restorer: None,
+            misleading: 0.03,
             newcomer: None,
             begun: Vec::new(),
             notebooks,
@@ -121,6 +128,11 @@ impl History {
         let third_ms = 1000 * slot_s / 3;
         let timing =
             Timing::new(3 * third_ms, third_ms, Some(2 * third_ms), RETENTION.as_secs()).unwrap();
+        self.with_timing(timing)
+    }
+
+    /// The same history with this `timing`, whose notice must be shorter than a slot.
+    pub fn with_timing(self, timing: Timing) -> Self {
         Self { chain: Chain::of(Network { timing, ..NETWORK }, self.chain.bug), ..self }
     }
 
@@ -162,15 +174,20 @@ impl History {
         let skipped =
             if is_stormy { [0, 0, 0, 0, 0, 1, 3, 200].choose(&mut self.rng) } else { None };
         self.chain.announce(skipped.copied().unwrap_or(0));
-        let (decided_at, mut blob) = (self.rng.random_range(16..24), None::<Vec<Payload>>);
+        let timing = self.chain.network.timing;
+        let built_at =
+            (24 * timing.notice().as_millis()).div_ceil(timing.slot().as_millis()) as i32;
+        let (decided_at, mut blob) = (self.rng.random_range(built_at..24), None::<Vec<Payload>>);
         for half_second in 0..24 {
-            if half_second == 16 {
+            if half_second == built_at {
                 blob = self.build();
             }
             if half_second == decided_at {
                 let digests = blob.iter().flatten().map(|it| it.digest).collect();
                 self.chain.decide(blob.take());
-                if is_stormy && self.further.as_mut().is_some_and(|it| it.random_bool(0.03)) {
+                if is_stormy
+                    && self.further.as_mut().is_some_and(|it| it.random_bool(self.misleading))
+                {
                     self.mislead(digests);
                 }
             }
@@ -179,6 +196,7 @@ impl History {
                 self.strike_further();
                 self.ask_early().await;
                 self.operate();
+                self.go_back();
             }
             self.adopt_archives();
             self.chase();

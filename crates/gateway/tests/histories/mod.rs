@@ -26,6 +26,8 @@ use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::ops::Range;
 
+use larkspur_wire::Timing;
+
 use self::history::History;
 
 /// A promise that was not kept.
@@ -188,6 +190,33 @@ fn no_history_with_other_slot_lengths_breaks_a_promise() {
         assert!(broken.is_empty(), "{slot_s} s: {broken:#?}");
         assert!(counts["puts confirmed"] > 0 && counts["right 404s"] > 0, "{slot_s} s");
     }
+}
+
+#[test]
+fn no_history_with_other_deadlines_notices_and_custody_breaks_a_promise() {
+    let timings = [
+        (2000, 1000, 1000, 3600),
+        (12_000, 1000, 11_000, 3600),
+        (12_000, 11_000, 1000, 7200),
+        (60_000, 4000, 2000, 14_400),
+    ];
+    for (slot_ms, deadline_ms, notice_ms, custody_s) in timings {
+        let timing = Timing::new(slot_ms, deadline_ms, Some(notice_ms), custody_s).unwrap();
+        let history =
+            move |seed| History::new(seed, None).with_timing(timing).with_operations(seed);
+        let Outcome { counts, broken, .. } = run_each(seeds().take(16), history);
+        assert!(broken.is_empty(), "{timing:?}: {broken:#?}");
+        assert!(counts["puts confirmed"] > 0 && counts["right 404s"] > 0, "{timing:?}");
+    }
+}
+
+#[test]
+fn no_history_with_restores_of_both_folders_and_many_lies_breaks_a_promise() {
+    let Outcome { counts, broken, .. } =
+        run_each(seeds().step_by(13), |seed| History::new(seed, None).with_restores(seed));
+    println!("{counts:#?}");
+    assert!(broken.is_empty(), "{broken:#?}");
+    assert!(counts["restores of both folders"] > 0 && counts["lies believed"] > 0);
 }
 
 #[test]

@@ -10,7 +10,7 @@ use larkspur_chain_view::state::NodeState;
 use larkspur_http::Party;
 use larkspur_protocol::Input;
 use larkspur_runtime::Observer;
-use larkspur_wire::{Decision, RETENTION, Time};
+use larkspur_wire::{Decision, Time};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
@@ -136,7 +136,7 @@ async fn client(
         told.lock().unwrap().insert(decision.info.slot);
         is_taken
     };
-    let is_recent = |start: Time| chain.now().since(start) < RETENTION;
+    let is_recent = |start: Time| chain.now().since(start) < chain.network.timing.custody();
     sleep(Duration::from_millis(rng.random_range(1..3000))).await;
     let slots = chain.truth().slots.clone();
     let mut decided = chain.truth().decisions.len();

@@ -8,7 +8,7 @@ use futures_util::{StreamExt, TryStreamExt};
 use larkspur_objects::store::Failure;
 use larkspur_wire::{Cursor, PublicKey};
 
-use super::{Archive, ArchiveError, Receipt, Result};
+use super::{Archive, ArchiveError, Result};
 
 impl Archive {
     /// The number that tells this archive from all others. A backup or a copy has it too.
@@ -68,10 +68,7 @@ impl Archive {
             error => error.to_string(),
         };
         self.test_store().await.map_err(failed)?;
-        let confirmed = self.list("kept", |name| {
-            let (slot, receipt) = name.split_once('/')?;
-            Receipt::parse(receipt)?.digest().and(slot.parse().ok())
-        });
+        let confirmed = self.slots_with_puts();
         let earlier =
             self.slots_in("blobs").chain(confirmed).try_filter(|slot| ready(*slot < first_slot));
         if let Some(slot) = Box::pin(earlier).try_next().await.map_err(failed)? {

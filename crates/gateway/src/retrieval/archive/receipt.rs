@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use futures_util::TryStreamExt;
+use futures_util::{Stream, TryStreamExt};
 use larkspur_rollup::bundle::Digest;
 use larkspur_rollup::namespace::Namespace;
 
@@ -63,6 +63,18 @@ impl Receipt {
 impl Archive {
     pub(in crate::retrieval) async fn receipts(&self, slot: u64) -> Result<BTreeSet<Receipt>> {
         self.list(&format!("kept/{slot}"), Receipt::parse).try_collect().await
+    }
+
+    /// The slot of every receipt for a put, in any order.
+    pub(super) fn slots_with_puts(&self) -> impl Stream<Item = Result<u64>> {
+        self.list("kept", |name| {
+            let (slot, receipt) = name.split_once('/')?;
+            Receipt::parse(receipt)?.digest().and(slot.parse().ok())
+        })
+    }
+
+    pub(in crate::retrieval) async fn has_put_before(&self, end: u64) -> Result<bool> {
+        self.slots_with_puts().try_any(|slot| std::future::ready(slot < end)).await
     }
 
     /// Whether there is this `receipt`. It takes no listing.

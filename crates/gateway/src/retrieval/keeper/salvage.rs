@@ -1,11 +1,13 @@
-//! Keeping the last hour's blobs whole after `data_dir` has been lost.
+//! Keeping the last hour's blobs whole after `data_dir` has been lost or restored.
 //!
 //! The archive may be a backup then, and nothing shows which payloads were confirmed after it was made.
 //! So all payloads of the slots that began before the loss are copied, while custodians still have them.
 
 use larkspur_wire::Time;
+use tokio::time::sleep;
 
 use super::{Keeper, Trouble};
+use crate::notebook::Note;
 use crate::retrieval::wanted::Wanted;
 
 const NOTE: &str = "salvage";
@@ -17,9 +19,10 @@ impl Keeper {
         let until = match lost_at {
             Some(time) => {
                 tracing::warn!(
-                    "`data_dir` has lost its notes of earlier puts, so the last hour's blobs are \
+                    "`data_dir` may lack notes of earlier puts, so the last hour's blobs are \
                      archived whole; if the archive is a backup, it may lack older puts"
                 );
+                let time = time.max(self.notes().salvages_until);
                 notebook.replace(NOTE.into(), time.0.to_string()).in_background();
                 time
             }
@@ -30,6 +33,31 @@ impl Keeper {
         for slot in slots {
             if self.is_salvaged(slot) && self.is_uncopied(slot).await {
                 self.notes().troubles.entry(slot).or_insert(Trouble::Uncopied);
+            }
+        }
+    }
+
+    /// The note by which the next run goes on with a salvage.
+    pub(crate) fn note_of_salvage(&self) -> Note {
+        self.ledger.notebook.changes_to(NOTE.into())
+    }
+
+    /// Whether no gateway was running on the archive when this one `joined`, though one had confirmed a
+    /// put into it. This returns only if this run has had to write the record of a slot well before that.
+    pub(crate) async fn was_unattended(&self, joined: Time) -> bool {
+        let (mut catalogue, slot) =
+            (self.ledger.catalogue.subscribe(), self.ledger.timing().slot());
+        let unrecorded = loop {
+            let written = catalogue.borrow_and_update().oldest_written;
+            match written.filter(|(_, start)| *start + 2 * slot < joined) {
+                Some((unrecorded, _)) => break unrecorded,
+                None => catalogue.changed().await.expect("the ledger is a sender"),
+            }
+        };
+        loop {
+            match self.ledger.archive.has_put_before(unrecorded).await {
+                Ok(has_put) => return has_put,
+                Err(_) => sleep(slot).await,
             }
         }
     }

@@ -121,7 +121,8 @@ impl History {
             self.run_slot(false).await;
         }
         self.chain.truth().custody.clear();
-        sleep(RETENTION + 2 * self.chain.network.timing.slot()).await;
+        let timing = self.chain.network.timing;
+        sleep(timing.custody() + 2 * timing.slot()).await;
         self.restore_order();
         self.run_slot(false).await;
     }
@@ -151,7 +152,7 @@ impl History {
         }
     }
 
-    fn wipe(&mut self, disk: usize) {
+    pub(super) fn wipe(&mut self, disk: usize) {
         self.disks[disk].lock().objects.clear();
         self.may_be_foreign[disk] = true;
         let custody = &self.chain.truth().custody;

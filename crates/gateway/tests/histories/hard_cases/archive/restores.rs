@@ -1,5 +1,7 @@
 //! A `data_dir` that is lost or goes back, alone or together with its archive.
 
+use std::collections::BTreeMap;
+
 use super::super::notes::world_and_files;
 use super::*;
 use crate::PutStatus;
@@ -72,8 +74,17 @@ async fn only_blobs_from_before_a_loss_of_notes_are_kept_whole() {
 }
 
 #[tokio::test(start_paused = true)]
-#[ignore = "known bug archive-26: BROKEN: a lost put is not reported"]
 async fn a_put_that_backups_of_both_folders_lack_is_saved_or_reported() {
+    go_back_with_both_folders(Memory::restore).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "known bug archive-26: BROKEN: a lost put is not reported"]
+async fn a_put_that_snapshots_of_both_folders_lack_is_saved_or_reported() {
+    go_back_with_both_folders(Memory::roll_back).await;
+}
+
+async fn go_back_with_both_folders(go_back: fn(&Memory, BTreeMap<String, Vec<u8>>)) {
     for is_control in [true, false] {
         let (world, shelf, files) = world_and_files().await;
         let running = world.start(&shelf, USUAL);
@@ -83,7 +94,7 @@ async fn a_put_that_backups_of_both_folders_lack_is_saved_or_reported() {
         drop(running);
         shelf.disk.lock().objects = objects;
         if !is_control {
-            files.restore(notes);
+            go_back(&files, notes);
         }
         let running = world.start(&shelf, USUAL);
         sleep(OVER_AN_HOUR).await;
@@ -91,6 +102,50 @@ async fn a_put_that_backups_of_both_folders_lack_is_saved_or_reported() {
             || running.gateway.keeper.status().damaged_slots > 0;
         demand(is_control, holds, "a lost put is not reported");
     }
+}
+
+/// Such a backup is of bb811bb2, or the gateway was a standby when it was made.
+#[tokio::test(start_paused = true)]
+async fn a_backup_without_this_gateways_offers_loses_no_put_of_the_last_hour() {
+    for starts_early in [false, true] {
+        let (world, shelf, files) = world_and_files().await;
+        let running = world.start(&shelf, USUAL);
+        running.put(&batch()).await;
+        let backup = shelf.disk.lock().objects.clone();
+        running.put(&later()).await;
+        drop(running);
+        files.restore(Default::default());
+        sleep(5 * SLOT).await;
+        if starts_early {
+            shelf.disk.lock().objects.clear();
+            world.start(&shelf, USUAL).put(&Payload::new("an early batch".into())).await;
+        }
+        shelf.disk.lock().objects = backup;
+        shelf.remove_all("puts/offered/");
+        let running = world.start(&shelf, USUAL);
+        if starts_early {
+            sleep(5 * SLOT).await;
+            shelf.forget_archive().await;
+        }
+        sleep(OVER_AN_HOUR).await;
+        assert_eq!(running.get(later().digest).await, Ok(later().bytes), "{starts_early}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_gateway_that_begins_or_joins_an_archive_keeps_no_blob_whole() {
+    let (world, first, joiner) =
+        (World::new().await, Shelf::with_data_dir(), Shelf::with_data_dir());
+    world.list(&later(), 5).await;
+    let running = world.start(&first, USUAL);
+    running.put(&batch()).await;
+    world.list(&later(), 5).await;
+    joiner.disk.lock().objects = first.disk.lock().objects.clone();
+    // Here all gateways have one key.
+    joiner.remove_all("puts/offered/");
+    let _joined = world.start(&joiner, USUAL);
+    sleep(10 * SLOT).await;
+    assert!(!joiner.disk.lock().objects.keys().any(|name| name.ends_with("/all")));
 }
 
 /// The backup has copied `puts/` later than the payloads and their receipts.

@@ -1,0 +1,126 @@
+//! Noticing that the notes may lack receipts of puts that were confirmed into this archive.
+//!
+//! The archive may then be a backup that lacks those puts too, so the keeper salvages the last hour.
+//! There are four signs:
+//! - The archive has an offer of this gateway that the notes do not reach.
+//! - The notes are a copy, as their *stamp* shows: a file that says when it was itself made.
+//! - The stamp names another archive.
+//! - The notes are new, and the archive has puts, but no gateway was running on it.
+//!
+//! Invariant: a stamp is replaced only once the salvage that it calls for is noted durably.
+
+use std::io;
+
+use larkspur_wire::Time;
+use tokio::time::sleep;
+
+use crate::gateway::Gateway;
+use crate::notebook::Files;
+
+const STAMP: &str = "stamp";
+
+/// What the notes say of themselves when a run begins.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Provenance {
+    /// No gateway has used them.
+    New,
+    /// They are of a version that wrote no stamp.
+    #[default]
+    Unstamped,
+    /// They are the files that the last run left, on the archive with this identity.
+    Original(u64),
+    /// They are a copy, or their stamp cannot be read.
+    Copied,
+}
+
+impl Provenance {
+    fn of(files: &dyn Files) -> io::Result<Self> {
+        let Ok(text) = files.read(STAMP) else { return Ok(Self::Copied) };
+        if text.is_empty() {
+            let is_new = files.list("receipts")?.is_empty();
+            return Ok(if is_new { Self::New } else { Self::Unstamped });
+        }
+        let identity =
+            || text.strip_prefix(&format!("{}\n", files.birth(STAMP).ok()?))?.parse().ok();
+        Ok(identity().map_or(Self::Copied, Self::Original))
+    }
+}
+
+impl Gateway {
+    /// Tells the keeper of each sign of lost notes, and keeps the stamp fresh, until it is dropped.
+    pub(crate) async fn look_for_lost_notes(&self) {
+        if !self.ledger.notebook.has_files() {
+            return;
+        }
+        let started = (self.clock)();
+        let provenance = self.ledger.notebook.insist(Provenance::of).await;
+        // New notes get no stamp before this, since only then can an unattended archive show.
+        let joined = self.latest_start().await;
+        // This machine's clock may be behind, and so may its client.
+        let started = started.max(joined + self.network.timing.slot());
+        self.recalled().await;
+        self.last_offer_of_earlier_runs().await;
+        let are_lost = provenance == Provenance::Copied || self.unknown_offers_lapse().is_some();
+        self.keeper.salvage(are_lost.then_some(started)).await;
+        let look_at_archive = async {
+            if provenance == Provenance::New
+                && !are_lost
+                && self.keeper.was_unattended(joined).await
+            {
+                self.keeper.salvage(Some(started)).await;
+            }
+        };
+        tokio::join!(biased; look_at_archive, self.keep_stamping(provenance));
+    }
+
+    /// The start of the latest slot that has been announced, once there is one.
+    async fn latest_start(&self) -> Time {
+        self.state
+            .wait_for(|snapshot| Some(snapshot.schedule.slots.values().next_back()?.start))
+            .await
+    }
+
+    /// Makes a new stamp whenever there have been offers, so that a restore which only replaces
+    /// the files that have changed replaces it too.
+    async fn keep_stamping(&self, provenance: Provenance) {
+        let mut archive =
+            if let Provenance::Original(identity) = provenance { Some(identity) } else { None };
+        let mut stamped = None::<(u64, Time)>;
+        loop {
+            sleep(self.network.timing.slot() / 4).await;
+            let Some(identity) = self.ledger.own_identity().await else { continue };
+            if archive.replace(identity).is_some_and(|earlier| earlier != identity) {
+                let now = (self.clock)().max(self.latest_start().await);
+                self.keeper.salvage(Some(now)).await;
+            }
+            let due = Some((identity, *self.last_offer.written.lock().await));
+            if stamped != due && self.keeper.note_of_salvage().saved().await.is_ok() {
+                let stamp = move |files: &dyn Files| files.stamp(STAMP, &identity.to_string());
+                stamped = self.ledger.notebook.work_aside(stamp).await.ok().and(due);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use super::*;
+    use crate::notebook::Notebook;
+
+    #[tokio::test]
+    async fn a_copy_of_a_folder_is_told_from_the_original() {
+        let data_dir = tempfile::tempdir().unwrap();
+        let folder = data_dir.path().join("gateway/aa-01");
+        let (notebook, path) = (Notebook::in_folder(folder.clone()).unwrap(), folder.join(STAMP));
+        assert!(notebook.insist(Provenance::of).await == Provenance::New);
+        notebook.insist(|files| files.stamp(STAMP, "7")).await;
+        assert!(notebook.insist(Provenance::of).await == Provenance::Original(7));
+        // A file system's clock can be as coarse as 10 ms.
+        sleep(std::time::Duration::from_millis(50)).await;
+        fs::copy(&path, folder.join("backup")).unwrap();
+        fs::rename(folder.join("backup"), path).unwrap();
+        assert!(notebook.insist(Provenance::of).await == Provenance::Copied);
+    }
+}
