@@ -6,9 +6,9 @@
 
 **Fix.** `/v1/history` has the parts `root`, `listings` and `handover`. A gateway asks for one when a client needs it, or when its archive's rounds find it damaged, and archives it. A certificate must be signed by a term that the gateway's own chain has named, and listings must have its root. A slot gets 410 only once every source says that it lacks it, and 503 until then ([for an hour at most](settlement-40.md)), since a relay gives up at a 410.
 
-**Open** for a term that expired before the gateway was told of it. Anybody can make up a term, even one that hands over to a true one, so nothing vouches for it. A fix needs the consensus client to supply old terms, as it does old decisions.
+A term that had expired before the gateway was told of it stayed unknown, since it was dropped before it could be archived. It is now archived like any other, and the guide has the consensus client post such terms, as it does old decisions. A client that does not still leaves those proofs at 425 or 410. No source can stand in for it: anybody can make up a term, even one that hands over to a true one.
 
-**Test.** The cases `settlement_from_sources` and `settlement_objects`. The marked one is `settlement_of_an_unknown_term`.
+**Test.** The cases `settlement_from_sources`, `settlement_objects` and `settlement_of_an_unknown_term`. The last used to withhold a term that had not expired, which no sound gateway can pass. Its term now really expires, and is then posted.
 
 **Cost.** Each request for something that is lacking goes on to the sources. A silent source delays a 425 by 2.5 s, and other refusals by 10 s. With sources, the proof of an unknown Keccak commitment first makes a get.
 

@@ -32,12 +32,12 @@ class SigningFleet(Operator):
         key = json.loads(output("settlement", "register", "--config", f"{node.name}.toml"))
         return {**node.api.identity(), "stake": "1", "signer": key}
 
-    def begin_term(self, is_void: bool = False) -> None:
-        """Names a term that expires in an hour, and returns once its first slot has been announced."""
+    def begin_term(self, is_void: bool = False, lasts_s: int = 3600) -> None:
+        """Names a term that expires in `lasts_s`, and returns once its first slot has been announced."""
         chain = self.fleet.chain
         first, validators = chain.next_number + 1, self.validators
         keyless = [validator | {"signer": None} for validator in validators]
-        self.client.name_term(first, int(time.time()) + 3600, keyless if is_void else validators)
+        self.client.name_term(first, int(time.time()) + lasts_s, keyless if is_void else validators)
         wait_for(f"term {len(self.client.terms) - 1} begins", lambda: chain.next_number > first)
 
     def has_root(self, slot: int) -> bool:

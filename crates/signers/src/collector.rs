@@ -118,8 +118,8 @@ impl Collector {
     /// The term with this `number`, or else that of the latest decision.
     pub async fn term(&self, number: Option<u64>) -> Result<Term, Lacking> {
         let Some(number) = number else { return self.current_term().ok_or(Lacking::Term) };
-        match self.desk.rosters().iter().find(|roster| roster.term.number == number) {
-            Some(roster) => Ok(roster.term),
+        match self.desk.named_terms().into_iter().find(|term| term.number == number) {
+            Some(term) => Ok(term),
             None => match self.read(Object::Term(number), Term::from_bytes).await {
                 Ok(Some(term)) => Ok(term),
                 // Its handover begins with it.

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use larkspur_chain_view::decisions::decisions_kept;
 use larkspur_chain_view::state::NodeState;
+use larkspur_settlement::Term;
 use larkspur_wire::{Decision, Network};
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -37,6 +38,8 @@ pub struct Desk {
     pub(crate) network: Network,
     pub(crate) state: NodeState,
     terms: watch::Sender<BTreeMap<u64, Arc<Roster>>>,
+    /// The terms that were last found to have expired, which a gateway archives all the same.
+    expired: Mutex<VecDeque<Term>>,
     /// The numbers of the terms that are void.
     void: Mutex<BTreeSet<u64>>,
     /// The shares that the chain has brought.
@@ -54,8 +57,8 @@ struct Outbox {
 impl Desk {
     /// The desk of a process that knows `state` of the chain.
     pub fn new(network: Network, state: NodeState) -> Arc<Self> {
-        let (terms, void, pool, outbox) = Default::default();
-        Arc::new(Self { network, state, terms, void, pool, outbox })
+        let (terms, expired, void, pool, outbox) = Default::default();
+        Arc::new(Self { network, state, terms, expired, void, pool, outbox })
     }
 
     /// Draws the signers of a term that the chain has named. To repeat one is harmless.
@@ -163,6 +166,13 @@ impl Desk {
         self.terms.borrow().values().cloned().collect()
     }
 
+    /// The terms that the chain has named to this run, whether or not they have expired.
+    pub(crate) fn named_terms(&self) -> Vec<Term> {
+        let mut terms = Vec::from_iter(self.rosters().iter().map(|roster| roster.term));
+        terms.extend(self.expired.lock().iter());
+        terms
+    }
+
     /// The term that signs `slot`.
     pub(crate) fn roster_of(&self, slot: u64) -> Option<Arc<Roster>> {
         self.terms.borrow().values().rfind(|roster| roster.term.first_slot <= slot).cloned()
@@ -229,7 +239,11 @@ impl Desk {
             while terms.len() > TERMS_MAX
                 || terms.first_key_value().is_some_and(|(_, oldest)| oldest.term.expiry <= now_s)
             {
-                terms.pop_first();
+                let (_, oldest) = terms.pop_first().expect("there is one");
+                let mut expired = self.expired.lock();
+                expired.retain(|term| term.number != oldest.term.number);
+                expired.push_front(oldest.term);
+                expired.truncate(TERMS_MAX);
             }
             false
         });

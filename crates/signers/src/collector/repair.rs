@@ -43,8 +43,7 @@ impl Collector {
     /// Runs until it is dropped. Listings need a download, so the other objects do not queue behind them.
     pub(super) async fn keep_archived(&self) {
         let certificates = || {
-            let terms =
-                self.desk.rosters().into_iter().map(|roster| Object::Term(roster.term.number));
+            let terms = self.desk.named_terms().into_iter().map(|term| Object::Term(term.number));
             terms.chain(self.topics().into_iter().map(|(topic, _)| Object::of(topic))).collect()
         };
         let slots = || {
