@@ -44,6 +44,8 @@ pub(crate) use self::files::{DRAFT, Files};
 #[cfg(test)]
 pub(crate) use self::memory::Memory;
 
+/// The file that shows whose notes these are, and whether they are a copy. bb811bb2 wrote none.
+pub(crate) const STAMP: &str = "stamp";
 /// How long a caller that must go on waits for the disk.
 const PATIENCE: Duration = Duration::from_secs(2);
 /// The pause before a job that has failed is tried again.

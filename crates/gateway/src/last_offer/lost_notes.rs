@@ -15,9 +15,7 @@ use larkspur_wire::Time;
 use tokio::time::sleep;
 
 use crate::gateway::Gateway;
-use crate::notebook::Files;
-
-const STAMP: &str = "stamp";
+use crate::notebook::{Files, STAMP};
 
 /// What the notes say of themselves when a run begins.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]

@@ -107,6 +107,8 @@ pub struct Archive {
     is_foreign: AtomicBool,
     /// The objects that `sweep` has found lost or damaged.
     damaged: Mutex<BTreeSet<String>>,
+    /// The slots in which a put has got its lost receipt back, until settlement has filed them.
+    returned_puts: Mutex<BTreeSet<u64>>,
     next_draw: AtomicU64,
     /// Why the store has last failed that test.
     refusal: Mutex<Option<String>>,
@@ -135,6 +137,7 @@ impl Archive {
             writes_once,
             is_foreign: false.into(),
             damaged: Mutex::default(),
+            returned_puts: Mutex::default(),
             next_draw: rand::random::<u64>().into(),
             refusal,
             probes,

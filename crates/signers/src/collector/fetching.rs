@@ -103,7 +103,7 @@ impl Collector {
     }
 
     /// The last term that this gateway knows to begin at or before `slot`.
-    async fn term_of(&self, slot: u64) -> Result<Option<Term>, Lacking> {
+    pub(super) async fn term_of(&self, slot: u64) -> Result<Option<Term>, Lacking> {
         if let Some(roster) = self.desk.roster_of(slot) {
             return Ok(Some(roster.term));
         }

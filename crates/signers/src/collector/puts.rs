@@ -105,7 +105,7 @@ impl Collector {
             if slots.is_empty() || began.elapsed() >= SEARCH_FOR {
                 return slots.is_empty();
             }
-            let Ok(answers) = self.gateway.ledger.find_puts(&slots, known).await else {
+            let Ok(answers) = self.gateway.keeper.find_puts(&slots, known).await else {
                 return false;
             };
             let mut puts = self.puts.lock();

@@ -58,7 +58,8 @@ impl Collector {
             self.keep(certificates),
             self.keep(listings),
             self.keep(puts),
-            self.repair_reported()
+            self.repair_reported(),
+            self.file_returned_puts()
         );
     }
 
@@ -80,6 +81,27 @@ impl Collector {
                 };
                 if self.archive().annex(&name, &content).await.is_ok() {
                     tracing::warn!(object = name, "{REPAIRED}");
+                }
+            }
+            sleep(self.desk.network.timing.slot()).await;
+        }
+    }
+
+    /// Files the puts that a restored archive had lost, since another gateway's search may be past them.
+    async fn file_returned_puts(&self) {
+        loop {
+            for slot in self.archive().returned_puts() {
+                let is_done = match self.term_of(slot).await {
+                    Ok(Some(term)) => {
+                        let name = Object::Put { term: term.number, slot }.name();
+                        self.archive().annex(&name, &[]).await.is_ok()
+                    }
+                    // It is before every term.
+                    Ok(None) => true,
+                    Err(_) => false,
+                };
+                if is_done {
+                    self.archive().note_filed(slot);
                 }
             }
             sleep(self.desk.network.timing.slot()).await;

@@ -70,6 +70,16 @@ impl Archive {
         Ok(self.receipts(slot).await?.iter().any(|receipt| matches!(receipt, Receipt::Payload(_))))
     }
 
+    /// The slots in which a put has got its lost receipt back. A search for puts may have passed them.
+    pub fn returned_puts(&self) -> BTreeSet<u64> {
+        self.returned_puts.lock().clone()
+    }
+
+    /// Takes `slot` out of those.
+    pub fn note_filed(&self, slot: u64) {
+        self.returned_puts.lock().remove(&slot);
+    }
+
     /// The slots in which a put of `digest` was confirmed before it was in another, from the oldest.
     pub async fn earlier_slots_of(&self, digest: Digest) -> Result<BTreeSet<u64>> {
         self.annexed_in(&format!("copies/{}", hex::encode(digest.0))).await

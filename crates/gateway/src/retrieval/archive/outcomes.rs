@@ -114,7 +114,7 @@ impl Archive {
         if record.and_then(|record| record.blob).is_none_or(|blob| blob.header != place.header) {
             return Ok(());
         }
-        self.put_receipt(slot, receipt).await
+        self.return_receipt(slot, receipt).await
     }
 
     /// Why the put of `id` with the ticket number `serial` was given up, if it was.

@@ -98,6 +98,17 @@ impl Archive {
         self.write(&format!("kept/{slot}/{}", receipt.name()), &[]).await
     }
 
+    /// Writes again a `receipt` that the archive has lost.
+    pub(in crate::retrieval) async fn return_receipt(
+        &self,
+        slot: u64,
+        receipt: Receipt,
+    ) -> Result<()> {
+        // A write that fails may have taken effect.
+        self.returned_puts.lock().extend(receipt.digest().and(Some(slot)));
+        self.put_receipt(slot, receipt).await
+    }
+
     /// The receipts of `slot` that this archive has had while it lacked something that they cover.
     pub(in crate::retrieval) async fn reported(&self, slot: u64) -> Result<BTreeSet<Receipt>> {
         let name = format!("reported/{slot}");

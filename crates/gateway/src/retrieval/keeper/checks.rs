@@ -79,7 +79,7 @@ impl Keeper {
         }
         // The archive gets these back even if their payloads are gone, so that all can see the loss.
         for receipt in owed.difference(&stored) {
-            archive.put_receipt(slot, *receipt).await?;
+            archive.return_receipt(slot, *receipt).await?;
         }
         let had_lost_receipts = !owed.is_subset(&stored);
         if self.ledger.decision(slot).is_some() {
@@ -115,7 +115,10 @@ impl Keeper {
             self.receipts.add(slot, wanted.receipts.clone()).in_background();
         } else {
             let bytes = bytes?;
-            if blob.has_written() || had_lost_receipts {
+            // Earlier versions kept nothing of a blob that lists nothing, and so had no receipt for its table.
+            let was_never_kept =
+                owed == [Receipt::All].into() && listing.table.entries().next().is_none();
+            if (blob.has_written() && !was_never_kept) || had_lost_receipts {
                 self.note_mended(slot);
             }
             drop(blob);

@@ -1,6 +1,7 @@
 //! What puts ask of the ledger, in order to publish nothing twice.
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 use std::sync::Weak;
 use std::time::Duration;
 
@@ -113,6 +114,23 @@ impl Keeper {
         let Some(slot) = slot.filter(|slot| !self.has_expired(*slot)) else { return Ok(None) };
         let record = archive.insist(|| archive.record(slot)).await?;
         Ok(record.place_of_put(id).map(|_| (slot, record.start)))
+    }
+
+    /// Tells for each of `slots` whether a put was confirmed in it, which is `known` of some. Each
+    /// answer's range ends with its slot, and has the numbers that the chain skipped just before.
+    pub async fn find_puts(
+        &self,
+        slots: &[u64],
+        known: &BTreeSet<u64>,
+    ) -> Result<Vec<(RangeInclusive<u64>, bool)>, ArchiveError> {
+        // A restored archive gets its receipts back from the notes only one slot at a time.
+        let mut known =
+            BTreeSet::from_iter(slots.iter().copied().filter(|slot| known.contains(slot)));
+        for &slot in slots {
+            let noted = self.receipts.noted(slot).await.map_err(|_| ArchiveError::Unreachable)?;
+            known.extend(noted.iter().any(|receipt| receipt.digest().is_some()).then_some(slot));
+        }
+        self.ledger.find_puts(slots, &known).await
     }
 
     /// Whether a put in progress has read `id` from the custodians of `slot`, and so waits only for the archive.

@@ -28,9 +28,8 @@ impl Ledger {
         self.check_absence().await.map(|()| numbers)
     }
 
-    /// Tells for each of `slots` whether a put was confirmed in it, which is `known` of some. Each
-    /// answer's range ends with its slot, and has the numbers that the chain skipped just before.
-    pub async fn find_puts(
+    /// The archive's part in [`Keeper::find_puts`](crate::retrieval::keeper::Keeper::find_puts).
+    pub(in crate::retrieval) async fn find_puts(
         &self,
         slots: &[u64],
         known: &BTreeSet<u64>,

@@ -16,6 +16,7 @@ use futures_util::TryStreamExt;
 use tokio::sync::Mutex;
 
 use super::Ledger;
+use crate::notebook::{Files, STAMP};
 use crate::retrieval::archive::ArchiveError;
 
 const NOTE: &str = "archive";
@@ -130,10 +131,14 @@ impl Ledger {
         Ok(())
     }
 
-    /// The identity of the archive, if the last check has found it to be this gateway's own.
+    /// The identity of the archive, if the last check has found it to be this gateway's own, and that
+    /// is noted durably.
     pub(crate) async fn own_identity(&self) -> Option<u64> {
-        let state = self.identity.state.lock().await;
-        state.latest?.1.ok().and(state.known).map(|known| known.identity)
+        let known = {
+            let state = self.identity.state.lock().await;
+            state.latest?.1.ok().and(state.known)?
+        };
+        self.notebook.changes_to(NOTE.into()).saved().await.ok().map(|()| known.identity)
     }
 
     /// The origin that this gateway has last seen its archive to have, in any run.
@@ -219,7 +224,7 @@ impl Ledger {
                 identity = known.identity;
             }
             (None, None)
-                if is_missing && self.has_noted_receipts().await && !has_records().await? =>
+                if is_missing && self.is_newly_upgraded().await && !has_records().await? =>
             {
                 let identity = archive.name(identity).await?;
                 self.remember(state, Known { identity, is_stray: true, ..UNNAMED });
@@ -234,11 +239,13 @@ impl Ledger {
         Ok(named)
     }
 
-    /// Whether `data_dir` shows that a version which noted no identity has archived something.
-    async fn has_noted_receipts(&self) -> bool {
-        self.notebook
-            .work(|files| files.list("receipts"))
-            .await
-            .is_ok_and(|names| !names.is_empty())
+    /// Whether `data_dir` shows that a version which noted no identity has archived something. If it
+    /// has a stamp, the identity was noted, and the operator has removed it.
+    async fn is_newly_upgraded(&self) -> bool {
+        let is_unstamped =
+            |files: &dyn Files| !files.read(STAMP).is_ok_and(|text| !text.is_empty());
+        let look =
+            move |files: &dyn Files| Ok(is_unstamped(files) && !files.list("receipts")?.is_empty());
+        self.notebook.work(look).await == Ok(true)
     }
 }

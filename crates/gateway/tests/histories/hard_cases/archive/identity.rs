@@ -66,6 +66,15 @@ async fn a_new_archive_takes_one_step_though_it_begins_alike() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_change_to_an_empty_archive_takes_one_step() {
+    let (world, shelf, running) = in_use(true).await;
+    drop(running);
+    shelf.disk.lock().objects.clear();
+    shelf.forget_archive().await;
+    assert_eq!(world.start(&shelf, USUAL).confirms_and_denies().await, [true; 2]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_backup_from_before_identities_is_taken() {
     for has_origin in [true, false] {
         let (world, shelf, running) = in_use(has_origin).await;
@@ -82,7 +91,9 @@ async fn the_first_start_after_an_upgrade_notices_an_empty_archive() {
     shelf.remove_all("identit");
     let volume = shelf.disk.lock().objects.clone();
     for starts in [&[true][..], &[false, false, true]] {
+        // bb811bb2 wrote neither note.
         shelf.forget_archive().await;
+        shelf.notebook.work(|files| files.remove("stamp")).await.unwrap();
         for &is_mounted in starts {
             sleep(SECOND).await;
             shelf.disk.lock().objects =

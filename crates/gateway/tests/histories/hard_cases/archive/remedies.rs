@@ -96,3 +96,22 @@ async fn the_client_is_asked_about_an_old_dispute_until_it_agrees() {
     drop(running);
     assert_eq!(world.start(&shelf, USUAL).insist(&unknown).await, Err(GetRefusal::Unknown));
 }
+
+#[tokio::test(start_paused = true)]
+async fn what_an_earlier_version_never_kept_of_an_empty_blob_is_no_damage() {
+    for was_kept in [false, true] {
+        let (world, shelf) = (World::new().await, Shelf::new());
+        let setup = Setup { everything: true, ..USUAL };
+        let running = world.start(&shelf, setup);
+        sleep(4 * SLOT).await;
+        drop(running);
+        shelf.remove_all("blobs/1/");
+        if !was_kept {
+            shelf.remove("kept/1/table");
+        }
+        let running = world.start(&shelf, setup);
+        sleep(4 * SLOT).await;
+        assert!(shelf.has("blobs/1/evidence"));
+        assert_eq!(running.gateway.keeper.status().mended, u64::from(was_kept));
+    }
+}

@@ -230,3 +230,17 @@ async fn outcomes_from_before_an_upgrade_outlast_a_restore() {
     shelf.disk.lock().objects = backup;
     assert_eq!(world.start(&shelf, USUAL).status(&batch()).await, published);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_put_that_a_backup_lacks_is_found_for_a_relay_before_it_is_mended() {
+    let (world, shelf, _) = world_and_files().await;
+    let running = world.start(&shelf, USUAL);
+    let slot = running.put(&batch()).await.slot;
+    drop(running);
+    shelf.remove_all("kept/");
+    let running = world.start_untold(&shelf, USUAL);
+    let found = running.gateway.keeper.find_puts(&[slot], &BTreeSet::new()).await;
+    assert!(matches!(found.as_deref(), Ok([(_, true)])), "{found:?}");
+    sleep(SLOT).await;
+    assert_eq!(running.gateway.ledger.archive.returned_puts(), [slot].into());
+}
