@@ -1,6 +1,6 @@
 # archive-40: a slot that was given up under bb811bb2 is damaged again
 
-**Showed.** A lost slot with a durable put was given up. After the upgrade its receipt was back, and health was 206 (real). It still was 15 s after a second removal, whether that came 4 s or 60 s later. A rerun showed that `reported/SLOT` had not been written. That script shortens only the validators' custody, so its gateway never sees an hour end. In virtual time a second removal ends the alarm.
+**Showed.** A lost slot with a durable put was given up. After the upgrade its receipt was back, and health was 206 (real). It still was 15 s after a second removal, whether that came 4 s or 60 s later. A rerun showed that `reported/SLOT` had not been written. That script shortens only the validators' custody, so its gateway never sees an hour end. With a whole hour of decisions, another tester saw a second removal end the alarm within a second (real).
 
 **Cause.** [archive-27](archive-27.md) gives an outcome its receipt back, unless `reported/SLOT` names it. bb811bb2 wrote no such mark. This version writes it once a check knows the slot's hour to be over, and only a removal after that lasts.
 

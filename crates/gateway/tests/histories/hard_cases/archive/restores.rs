@@ -238,6 +238,8 @@ async fn a_put_that_a_backup_lacks_is_found_for_a_relay_before_it_is_mended() {
     let slot = running.put(&batch()).await.slot;
     drop(running);
     shelf.remove_all("kept/");
+    // So the receipt cannot come back before the search.
+    shelf.disk.lock().condition = Condition::Full;
     let running = world.start_untold(&shelf, USUAL);
     let found = running.gateway.keeper.find_puts(&[slot], &BTreeSet::new()).await;
     assert!(matches!(found.as_deref(), Ok([(_, true)])), "{found:?}");
