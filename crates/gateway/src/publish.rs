@@ -184,10 +184,8 @@ impl Gateway {
     /// Waits until the ledger shows what it can of earlier puts of `payload`. Gives the trail that they
     /// have left, or may have.
     async fn look_back(&self, terms: Terms<'_>, payload: &Payload) -> (Option<Trail>, Listings) {
-        let (id, last) = (payload.id(), self.last_offer_of_earlier_runs().await);
-        // A copy of `data_dir` may have a durable put's file, and be from just before its last offer.
-        let is_inherited = terms.ticket.is_some_and(|ticket| self.is_of_an_earlier_run(ticket));
-        let unknown = last.filter(|last| is_inherited || !self.trails.has_recalled(last.lapses));
+        // Any payload may be among the last offers of earlier runs: `data_dir` may be a copy from amid them.
+        let (id, unknown) = (payload.id(), self.last_offer_of_earlier_runs().await);
         let own = if terms.ticket.is_some() { self.trails.get(id) } else { self.trails.resume(id) };
         let unknown = unknown.filter(|last| own.is_none_or(|own| own.lapses < last.lapses));
         if let Some(last) = unknown.filter(|last| last.unseen > self.ledger.known_origin()) {
