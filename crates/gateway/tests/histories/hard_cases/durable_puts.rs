@@ -215,7 +215,17 @@ async fn a_restarted_gateway_neither_denies_nor_publishes_twice_what_it_had_offe
         assert!(trails.lapses(batch().digest).is_some() && trails.lapses(NEVER_PUT).is_none());
         assert_eq!(running.gateway.unknown_offers_lapse(), None);
         assert_eq!(running.put(&batch()).await.slot, 0);
-        sleep(3 * SLOT).await;
+        // `data_dir` may be a copy, so slots 0 and 1 may have any payload. The doubt ends with slot 2's decision.
+        for _ in 0..3 * SLOT.as_secs() * 10 {
+            let is_open = running.gateway.ledger.latest_decided() < Some(2);
+            assert_eq!(running.gateway.may_yet_publish(NEVER_PUT), is_open);
+            sleep(SECOND / 10).await;
+        }
+        assert!(!running.gateway.may_yet_publish(NEVER_PUT));
+        // With no offer standing, a restart leaves no doubt for longer than it takes to hear the chain.
+        drop(running);
+        let running = world.start(&shelf, USUAL);
+        sleep(SECOND).await;
         assert!(!running.gateway.may_yet_publish(NEVER_PUT));
         assert_eq!(world.chain.truth().published[&batch().digest], 1);
     }
