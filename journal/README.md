@@ -92,6 +92,7 @@ since changed, which [Plain names](names.md) translates.
 - [A 404 asks how far the chain has got, and not what time it is](how-far-the-chain-has-got.md)
 - [Puts that outlive a connection and a process](durable-puts.md)
 - [One owner for a put](one-owner-for-a-put.md)
+- [A queue in the archive](a-queue-in-the-archive.md)
 - [Namespaces are empty entries in the table](namespaces.md)
 - [The own chain says what was published, and sources only prove it](sources.md)
 - [Gets of new blobs come from what the audit has just read](hot-gets.md)

@@ -1,6 +1,6 @@
 # Puts that outlive a connection and a process
 
-[One owner for a put](one-owner-for-a-put.md) has since changed how lines are offered, and what a wiped gateway does.
+[One owner for a put](one-owner-for-a-put.md) has since changed how lines are offered, and what a wiped gateway does. The payload is now [in the archive too](a-queue-in-the-archive.md).
 
 ## The problem
 

@@ -1,15 +1,14 @@
-# open-1: a change of the gateway's key loses its queue
+# open-1: a change of the gateway's key, or a wiped `data_dir`, loses its queue
 
-**Showed.** Durable puts that had got 202 were unknown after a start with a new key (real).
+**Showed.** Durable puts that had got 202 were unknown after a start with a new key, or on an empty `data_dir` (real). A restored one lost those that came after its copy (simulated).
 
-**Cause.** The folder of the notes was named for the key.
+**Cause.** The folder of the notes was named for the key, and had the queue's only copy.
 
 **Fix.** A gateway with no folder of its own uses the one that was last used for that chain. Receipts, disputes and quotas carry over too.
+Each put is also in the archive before its 202, under the gateway's key, and a start brings back what `data_dir` lacks. [The decision](../a-queue-in-the-archive.md) says what that does not cover.
 
-**Open.** A wiped `data_dir` still loses the queue, whose only copy it is. No fix was tried. Each payload would have to be in the archive before its 202, and gateways on one archive would have to agree on who takes over a lost one's queue.
+**Test.** The cases `gateway_changes_its_key` and `gateway_loses_its_queue`, `a_queued_put_outlasts_its_data_dir`, and the tests in `put_mirror.rs`. `put_model` no longer excuses a put that a restore has lost or reordered, and also wipes folders.
 
-**Test.** The case `gateway_changes_its_key`. `a_queued_put_outlasts_its_data_dir` is expected to fail.
-
-**Cost.** None.
+**Cost.** A 202 waits for the payload's upload to the archive, and a gateway whose archive takes no writes acknowledges nothing.
 
 **Found by.** The project's own records.

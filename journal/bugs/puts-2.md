@@ -7,6 +7,7 @@
 **Fix.** A ticket names the first slot in which an outcome is its own, and a failure is stored under the ticket's number before anybody is told. A recalled put has no status and makes no offer until the archive has answered. The first `published` outcome of a put stays. See [the decision](../one-owner-for-a-put.md).
 
 **Open.** A file that bb811bb2 left behind for a failed put is published. An acknowledged repeat of a failed put leaves the same: a file, and a failure that names no ticket. That version's ticket numbers begin anew in each run, and a file's time does not survive a copy. So any rule is wrong for one of the two, and to drop the acknowledged put would be worse.
+Nor does the file's age at the last stop tell: the disk that refused the removal may have refused every other write for minutes, and so has no later time to compare with.
 
 **Not covered.** A client that puts the same bytes again after half an hour makes a new put, whose outcome replaces the old one.
 

@@ -1,12 +1,13 @@
 //! Puts that outlive their connection and the gateway's process. `journal/durable-puts.md` has the design.
 //!
-//! Such a put is a file in the notebook from before it is acknowledged until its outcome is in the
-//! archive. In between it is published as any other put is, by a task that belongs to no caller.
+//! Such a put is a file in the notebook, and in the archive's mirror of that, from before it is acknowledged
+//! until its outcome is in the archive. In between it is published as any other put is, by a task that belongs to no caller.
 //!
 //! Invariants:
 //! - An acknowledged put has its file, its outcome, or both. If it has both, the outcome counts.
 //! - It fails only once the ledger has shown that no blob took it, unless its cause says otherwise.
 
+mod mirror;
 mod outcomes;
 mod status;
 mod task;
@@ -19,6 +20,7 @@ use larkspur_rollup::namespace::PutId;
 use larkspur_wire::Time;
 use tokio::time::{Instant, sleep, timeout};
 
+pub(crate) use self::mirror::Mirror;
 pub(crate) use self::outcomes::Outcomes;
 pub use self::status::PutStatus;
 pub(crate) use self::task::Arrival;
@@ -44,7 +46,7 @@ enum Past {
 }
 
 impl Gateway {
-    /// Returns once `payload` is on this gateway's disk, unless a recent blob has it already.
+    /// Returns once `payload` is on this gateway's disk and in its archive, unless a recent blob has it already.
     pub async fn put_durably(
         &self,
         client: &Client,
@@ -69,14 +71,17 @@ impl Gateway {
     ) -> Result<PutStatus, PutRefusal> {
         let bill = async {
             self.recalled().await;
+            self.last_offer_of_earlier_runs().await;
             self.bill(client, &payload).await
         };
         let (id, bill) =
-            (payload.id(), timeout(TIMEOUT, bill).await.map_err(|_| PutRefusal::NoDisk)??);
+            (payload.id(), timeout(TIMEOUT, bill).await.map_err(|_| self.why_unqueued())??);
         let (arrival, put, in_line) = loop {
             if self.is_queued(id).await? && self.share(client, id).await? {
                 return self.acknowledge(id).await;
             }
+            // In this order, no blob can show up between the two looks.
+            let is_untraced = self.has_unseen_offers();
             let past = timeout(TIMEOUT, Box::pin(self.past_of(&payload, &bill))).await;
             let first_slot = match past.map_err(|_| PutRefusal::Unsure)?? {
                 Past::Before(first_slot) => first_slot,
@@ -85,9 +90,11 @@ impl Gateway {
                     return Ok(outcome.into());
                 }
             };
-            let stands = self.trails.get(id).is_some_and(|trail| {
-                self.is_undecided(trail.lapses) || !self.sees_up_to(self.ledger.latest_decided())
-            });
+            let stands = is_untraced
+                || self.trails.get(id).is_some_and(|trail| {
+                    self.is_undecided(trail.lapses)
+                        || !self.sees_up_to(self.ledger.latest_decided())
+                });
             let mut outbox = self.outbox.lock();
             if outbox.find(id).is_none() {
                 let room = self.admission.admit(client, payload.bytes.len())?;
@@ -100,7 +107,7 @@ impl Gateway {
         };
         self.arrivals.lock().push(arrival);
         self.has_arrivals.notify_one();
-        if timeout(TIMEOUT, put.gets_queued()).await != Ok(true) {
+        if !timeout(TIMEOUT, put.gets_queued()).await.map_err(|_| self.why_unqueued())? {
             return Err(PutRefusal::NoDisk);
         }
         in_line.turn().await;
@@ -112,7 +119,7 @@ impl Gateway {
         self.status(id).await?.ok_or(PutRefusal::NoArchive)
     }
 
-    /// Gives the queued put `id` a place in the line of `client`, on disk too. False if it has ended.
+    /// Gives the queued put `id` a place in the line of `client`, on disk and in the archive too. False if it has ended.
     async fn share(&self, client: &Client, id: PutId) -> Result<bool, PutRefusal> {
         // Its place is fixed, and may be before this client's last put. So the answer must be 200, and not 202.
         if !self.outbox.lock().is_of(client.id(), id)
@@ -124,18 +131,21 @@ impl Gateway {
             timeout(TIMEOUT, self.durable_put_ended(id)).await.map_err(|_| PutRefusal::Unsure)?;
             return Ok(false);
         }
-        let (note, in_line) = {
+        let (records, in_line) = {
             let mut outbox = self.outbox.lock();
             if outbox.find(id).is_none() {
                 return Ok(false);
             }
             let ticket = outbox.share((client.id(), id), (self.clock)())?;
-            let note = ticket
-                .map(|ticket| self.ledger.notebook.append(ticket.file(SHARES), String::new()));
-            (note, self.acknowledgements.join(self.admission.pseudonym(client)))
+            let records = ticket.map(|ticket| ticket.file(SHARES)).map(|file| {
+                (self.ledger.notebook.append(file.clone(), String::new()), self.mirror.cell(file))
+            });
+            (records, self.acknowledgements.join(self.admission.pseudonym(client)))
         };
-        if let Some(note) = note {
+        if let Some((note, cell)) = records {
             timeout(TIMEOUT, note.saved()).await.map_err(|_| PutRefusal::NoDisk)??;
+            let copied = timeout(TIMEOUT, Box::pin(self.mirror.fill(&cell, &[]))).await;
+            copied.map_err(|_| PutRefusal::NoArchive)??;
         }
         in_line.turn().await;
         Ok(true)
@@ -154,7 +164,8 @@ impl Gateway {
             Some(Outcome::Published(place, start))
                 if (self.clock)().since(start) < REPEATS_WITHIN
                     // A copy of a live archive may have the outcome, and lack the payload.
-                    && self.keeper.holds(&place, id.digest).await? =>
+                    && self.keeper.holds(&place, id.digest).await?
+                    && !self.keeper.refutes(&place).await? =>
             {
                 return Ok(Past::Repeat(Outcome::Published(place, start)));
             }

@@ -13,7 +13,7 @@ use tokio::sync::Notify;
 
 use super::Clock;
 use super::admission::Admission;
-use super::durable::{Arrival, Outcomes};
+use super::durable::{Arrival, Mirror, Outcomes};
 use super::last_offer::LastOffer;
 use super::memory::Memory;
 use super::offer::Builders;
@@ -57,6 +57,7 @@ pub struct Gateway {
     pub(crate) unread_blobs: AtomicUsize,
     pub(crate) outbox: Mutex<Outbox>,
     pub(crate) outcomes: Outcomes,
+    pub(crate) mirror: Mirror,
     /// The durable puts that [`Gateway::run_puts`] has yet to take over.
     pub(crate) arrivals: Mutex<Vec<Arrival>>,
     pub(crate) has_arrivals: Notify,
@@ -88,6 +89,7 @@ impl Gateway {
             trails: Trails::new(ledger.notebook.clone()),
             recalled_serial: watch::Sender::new((!ledger.notebook.has_files()).then_some(0)),
             outcomes: Outcomes::new(ledger.clone(), keeper.clone()),
+            mirror: Mirror::new(ledger.clone(), builders.key()),
             ledger,
             keeper,
             finder,

@@ -69,6 +69,14 @@ impl Gateway {
         self.earlier_offers_lapse().filter(|lapses| !self.trails.has_recalled(*lapses))
     }
 
+    /// Whether offers whose trails are lost may have published a payload, and the ledger does not show it yet.
+    pub(crate) fn has_unseen_offers(&self) -> bool {
+        self.unknown_offers_lapse().is_some_and(|lapses| {
+            let head = self.keeper.head();
+            head.is_none_or(|(slot, start, _)| start < lapses || !self.sees_up_to(Some(slot)))
+        })
+    }
+
     /// Returns once the archive shows that offers may be made for the slot of `info`.
     pub(crate) async fn note_offers_for(&self, info: &SlotInfo) {
         let earlier = self.last_offer_of_earlier_runs().await.map_or(Time(0), |last| last.lapses);

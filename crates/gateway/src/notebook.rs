@@ -13,6 +13,7 @@
 //! | `offers/TIME` | a put with an offer that lapses then, the first slot that may have it, and its builder |
 //! | `puts/TICKET` | none: it has the payload of a durable put that has not ended |
 //! | `shares/TICKET` | none: a further client has put that payload |
+//! | `ended` | the least and the greatest number of a ticket whose put has ended |
 //! | `outcomes/SLOT` | how a durable put has ended |
 //! | `outcomes-copied` | nothing of use: the archive's outcomes have been copied here |
 //! | `probe` | nothing of use: it is written in each slot, to find out whether that works |

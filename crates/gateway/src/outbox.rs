@@ -160,9 +160,14 @@ impl Outbox {
         Ok(Some(ticket))
     }
 
+    /// Has new tickets get greater numbers than `serial`, whatever the clock says.
+    pub fn number_after(&mut self, serial: u64) {
+        self.last_serial = self.last_serial.max(serial);
+    }
+
     /// Puts an owner's `ticket` in its place. False if its payload has an owner.
     pub fn restore(&mut self, ticket: Ticket) -> bool {
-        self.last_serial = self.last_serial.max(ticket.serial);
+        self.number_after(ticket.serial);
         let is_new = !self.durable.contains_key(&ticket.id);
         if is_new {
             let stage = watch::Sender::new(Stage::Unsure);
@@ -174,7 +179,7 @@ impl Outbox {
 
     /// Puts a further client's `ticket` in its place. False if it is of a put that has ended.
     pub fn restore_share(&mut self, ticket: Ticket) -> bool {
-        self.last_serial = self.last_serial.max(ticket.serial);
+        self.number_after(ticket.serial);
         let Some(put) = self.durable.get_mut(&ticket.id).filter(|put| put.tickets[0] < ticket)
         else {
             return false;

@@ -77,7 +77,9 @@ impl Gateway {
         let publisher = self.outbox.lock().begin(id);
         // A future that is passed on by value is stored again at each level, in each of thousands of puts.
         let publish = Box::pin(async {
-            _ = timeout(RECALL_TIMEOUT, self.recalled()).await;
+            while timeout(RECALL_TIMEOUT, self.recalled()).await.is_err()
+                && self.mirror.outwait_restore().await
+            {}
             // An offer with no condition would take a durable put out of its line.
             self.durable_put_ended(id).await;
             let _turn = publisher.lock().await;

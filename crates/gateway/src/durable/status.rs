@@ -9,10 +9,14 @@ use crate::gateway::Gateway;
 use crate::refusal::PutRefusal;
 use crate::retrieval::archive::outcomes::Outcome;
 
+/// The cause for a put that a false decision had confirmed.
+const REFUTED: &str = "the ledger has been corrected, and no longer has the blob that confirmed it; \
+                       it may not have been published";
+
 /// Where a durable put stands.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum PutStatus {
-    /// It is on disk, and is being offered.
+    /// It is on disk and in the archive, and is being offered.
     Queued {
         /// The first slot that may have it, if the chain has announced any.
         expected_slot: Option<u64>,
@@ -35,7 +39,7 @@ impl From<Outcome> for PutStatus {
 impl Gateway {
     /// Where the durable put `id` stands, or `None` if neither this gateway nor its archive knows of it.
     pub async fn status(&self, id: PutId) -> Result<Option<PutStatus>, PutRefusal> {
-        timeout(TIMEOUT, self.recalled()).await.map_err(|_| PutRefusal::NoDisk)?;
+        timeout(TIMEOUT, self.recalled()).await.map_err(|_| self.why_unqueued())?;
         // A put leaves the outbox after its outcome is written and before its trail goes, so this order misses neither.
         if self.is_queued(id).await? {
             let queued = self.queued(id);
@@ -47,6 +51,12 @@ impl Gateway {
         if outcome.is_none() && !was_whole {
             self.outcomes.gets_whole().await?;
             outcome = self.outcome(id).await?;
+        }
+        if let Some(Outcome::Published(place, _)) = &outcome
+            && self.keeper.refutes(place).await?
+        {
+            self.ledger.check_identity().await?;
+            return Ok(Some(PutStatus::Failed(REFUTED.into())));
         }
         Ok(outcome.map(PutStatus::from))
     }
@@ -63,9 +73,16 @@ impl Gateway {
     /// Whether `id` is queued. It waits for a put that is being written, or that may have ended.
     pub(super) async fn is_queued(&self, id: PutId) -> Result<bool, PutRefusal> {
         let Some(put) = self.outbox.lock().find(id) else { return Ok(false) };
-        let is_failing = || self.ledger.archive.is_failing();
-        let cause = |_| if is_failing() { PutRefusal::NoArchive } else { PutRefusal::NoDisk };
-        timeout(TIMEOUT, put.gets_queued()).await.map_err(cause)
+        timeout(TIMEOUT, put.gets_queued()).await.map_err(|_| self.why_unqueued())
+    }
+
+    /// Whom to blame if the queue is not read or written in time.
+    pub(super) fn why_unqueued(&self) -> PutRefusal {
+        let archive = &self.ledger.archive;
+        match archive.is_failing() || archive.has_failed_lately() || self.mirror.is_busy() {
+            true => PutRefusal::NoArchive,
+            false => PutRefusal::NoDisk,
+        }
     }
 
     pub(super) fn queued(&self, id: PutId) -> PutStatus {

@@ -64,12 +64,22 @@ impl Gateway {
         let mut tasks = JoinSet::new();
         self.trails.recall((self.clock)()).await;
         // Every line is whole before any offer is made, or a put could pass an earlier one.
-        let tickets = self.recall_tickets().await;
+        Box::pin(self.mirror.restore()).await;
+        let (tickets, shares) = self.recall_tickets().await;
         let last = tickets.last().map_or(0, |ticket| ticket.serial);
         self.recalled_serial.send_modify(|serial| *serial = Some(last));
+        let mut spent = self.mirror.files();
+        for share in shares {
+            spent.remove(&share.file(SHARES));
+            let (gateway, cell) = (self.clone(), self.mirror.cell(share.file(SHARES)));
+            tasks.spawn(async move { insist(|| gateway.mirror.fill(&cell, &[])).await });
+        }
         for ticket in tickets {
+            spent.remove(&ticket.file(PAYLOADS));
             tasks.spawn(self.clone().take_up(ticket));
         }
+        let gateway = self.clone();
+        tasks.spawn(async move { gateway.mirror.release(Vec::from_iter(spent)).await });
         loop {
             tokio::select! {
                 biased;
@@ -94,8 +104,8 @@ impl Gateway {
         Some(ticket.serial) <= *self.recalled_serial.borrow()
     }
 
-    /// Puts the tickets of earlier runs back in their lines, and gives the owners' in order.
-    async fn recall_tickets(&self) -> Vec<Ticket> {
+    /// Puts the tickets of earlier runs back in their lines, and gives the owners' in order, and the others.
+    async fn recall_tickets(&self) -> (Vec<Ticket>, Vec<Ticket>) {
         let notebook = &self.ledger.notebook;
         let list = notebook.insist(|files| {
             let payloads = files.list(PAYLOADS)?;
@@ -112,6 +122,7 @@ impl Gateway {
         let [mut owners, mut shares] =
             names.map(|names| Vec::from_iter(names.iter().filter_map(|name| Ticket::parse(name))));
         let mut outbox = self.outbox.lock();
+        outbox.number_after(self.mirror.last_ended());
         // A put has two files if the first could not be removed when it ended. The later one counts.
         owners.sort_by(|one, other| other.cmp(one));
         for ended in owners.extract_if(.., |ticket| !outbox.restore(*ticket)) {
@@ -121,11 +132,11 @@ impl Gateway {
             notebook.remove(ended.file(SHARES)).in_background();
         }
         owners.reverse();
-        owners
+        (owners, shares)
     }
 
     /// The charge is made here, since the put goes on even if its client has stopped waiting.
-    async fn take_on(self: Arc<Self>, Arrival { ticket, payload, bill, room: _room }: Arrival) {
+    async fn take_on(self: Arc<Self>, Arrival { ticket, payload, bill, room }: Arrival) {
         let write = async {
             bill.open().await?;
             let (file, bytes) = (ticket.file(PAYLOADS), payload.bytes.clone());
@@ -133,30 +144,41 @@ impl Gateway {
             stored.await.map_err(PutRefusal::from)
         };
         if write.await.is_err() {
-            return self.end(ticket).await;
+            self.end(ticket).await;
+            return;
         }
+        self.copy_to_archive(&ticket, &payload).await;
         bill.charge().await;
         self.outbox.lock().advance(ticket.id, Stage::Queued);
-        self.conclude(ticket, &self.pursue(&ticket, &payload).await).await;
+        let files = self.conclude(ticket, &self.pursue(&ticket, &payload).await).await;
+        drop((payload, room));
+        self.mirror.release(files).await;
+    }
+
+    /// Makes sure that the mirror has a put. A write that fails may take effect, so there is no way back.
+    async fn copy_to_archive(&self, ticket: &Ticket, payload: &Payload) {
+        let cell = self.mirror.cell(ticket.file(PAYLOADS));
+        insist(|| self.mirror.fill(&cell, &payload.bytes)).await;
     }
 
     async fn take_up(self: Arc<Self>, ticket: Ticket) {
         if let Some(outcome) = insist(|| self.earlier_end(&ticket)).await {
             cov_mark::hit!(recalled_put_has_ended);
-            return self.conclude(ticket, &outcome).await;
+            return self.mirror.release(self.conclude(ticket, &outcome).await).await;
         }
-        self.outbox.lock().advance(ticket.id, Stage::Queued);
         let outcome = match self.load(ticket).await {
             Some(payload) => {
                 // It has been taken on, so it goes ahead even if it gets no room. The last run's limit bounds these.
                 let _room = self.admission.admit_as(ticket.client, payload.bytes.len());
+                self.copy_to_archive(&ticket, &payload).await;
+                self.outbox.lock().advance(ticket.id, Stage::Queued);
                 self.pursue(&ticket, &payload).await
             }
             None => Outcome::Failed(
                 "its file in the gateway's `data_dir` is damaged; an earlier offer may have published it".into(),
             ),
         };
-        self.conclude(ticket, &outcome).await;
+        self.mirror.release(self.conclude(ticket, &outcome).await).await;
     }
 
     /// How the put of `ticket` has ended, if it has. Its file proves nothing: the removal may have
@@ -198,7 +220,13 @@ impl Gateway {
         let (party, give_up) =
             (Party::Client(client), Instant::now() + lifetime + FINALITY_MAX * FINALITIES);
         let terms = Terms { party, client, give_up, ticket: Some(ticket), bill: &Bill::Free };
-        let (mut cause, earlier) = (PutRefusal::Late, self.trails.get(ticket.id));
+        // A put that came back from the archive has no trail, though it may have been offered.
+        let untraced = match self.is_of_an_earlier_run(ticket) {
+            true => self.last_offer_of_earlier_runs().await,
+            false => None,
+        };
+        let untraced = untraced.filter(|last| !self.trails.has_recalled(last.lapses));
+        let (mut cause, earlier) = (PutRefusal::Late, self.trails.get(ticket.id).or(untraced));
         let publish = Box::pin(async {
             loop {
                 match self.publish(terms, payload).await {
@@ -243,8 +271,9 @@ impl Gateway {
         }
     }
 
-    /// Records the `outcome` of a put, however long that takes, and ends the put.
-    async fn conclude(&self, ticket: Ticket, outcome: &Outcome) {
+    /// Records the `outcome` of a put, however long that takes, and ends the put. Gives the files that it had.
+    async fn conclude(&self, ticket: Ticket, outcome: &Outcome) -> Vec<String> {
+        self.mirror.note_end(&ticket).await;
         let (id, first_slot) = (ticket.id, self.first_slot(&ticket));
         let record = || async {
             // This comes first, so that no run offers a put whose failure anybody has been told.
@@ -259,14 +288,15 @@ impl Gateway {
             tracing::warn!(put = %id, cause, "a durable put has failed");
         }
         // The trail goes last, since it gives the expected slot for as long as the put is queued.
-        self.end(ticket).await;
+        let files = self.end(ticket).await;
         if matches!(outcome, Outcome::Published(..)) {
             self.trails.forget(id);
         }
+        files
     }
 
-    /// Lets a put go. If its files stay behind, the next run finds that it has ended.
-    async fn end(&self, ticket: Ticket) {
+    /// Lets a put go, and gives its files. If they stay behind, the next run finds that it has ended.
+    async fn end(&self, ticket: Ticket) -> Vec<String> {
         let notebook = &self.ledger.notebook;
         // A blob's worth of removals must not hold up the notes of the next offers.
         if notebook.work_aside(move |files| files.remove(&ticket.file(PAYLOADS))).await.is_err() {
@@ -274,10 +304,11 @@ impl Gateway {
         }
         let shares = self.outbox.lock().end(ticket.id);
         shares.iter().for_each(|share| notebook.remove(share.file(SHARES)).in_background());
+        shares.iter().map(|share| share.file(SHARES)).chain([ticket.file(PAYLOADS)]).collect()
     }
 }
 
-async fn insist<T, E, F: Future<Output = Result<T, E>>>(attempt: impl Fn() -> F) -> T {
+pub(super) async fn insist<T, E, F: Future<Output = Result<T, E>>>(attempt: impl Fn() -> F) -> T {
     loop {
         if let Ok(done) = Box::pin(attempt()).await {
             return done;

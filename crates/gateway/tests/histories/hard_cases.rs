@@ -12,6 +12,7 @@ mod not_found;
 mod notes;
 mod put_charges;
 mod put_lines;
+mod put_mirror;
 mod put_repeats;
 mod puts;
 mod readiness;

@@ -1,7 +1,7 @@
 //! Seeded histories of puts, held against a plain model: once, in order, charged once, and no outcome changes.
 //!
 //! Two gateways share an archive. They die in any write, lose power, and come back on copies of their
-//! folders. Clients repeat their own and each other's payloads, durably or not, and hang up.
+//! folders or on empty ones. Clients repeat their own and each other's payloads, durably or not, and hang up.
 //! `SEEDS=7..8 cargo test -p larkspur-gateway put_model` runs one history.
 
 mod disk;
@@ -43,8 +43,11 @@ struct Known {
     tries: BTreeMap<usize, usize>,
     last_step: u32,
     is_acknowledged: bool,
-    /// Whether a put of it came after the copy from which a folder was restored.
+    /// Whether a put of it came after the copy from which a folder was restored. Its charge may be lost.
     is_forgotten: bool,
+    has_ordinary_put: bool,
+    /// Whether such a put was an ordinary one, and the copy may be from amid its slot's offers (puts-22).
+    has_hidden_offer: bool,
     place: Option<Place>,
     has_failed: bool,
 }
@@ -102,6 +105,8 @@ struct Run {
     step: u32,
     /// Whether the chain has any notice, and gateways die at their writes to the archive too.
     is_wide: bool,
+    /// Whether folders are restored more often, and wiped too.
+    has_wipes: bool,
 }
 
 impl Run {
@@ -138,8 +143,11 @@ impl Run {
         println!("step {}: gateway {who} goes back to step {}", self.step, host.copy.1);
         host.data_dir.revive(true);
         host.data_dir.files.restore(host.copy.0.clone());
+        let has_offers = host.copy.0.keys().any(|name| name.starts_with("offers/"));
         for known in &mut self.model.lock().known {
-            known.is_forgotten |= known.last_step + STEPS_PER_SLOT >= host.copy.1;
+            let is_forgotten = known.last_step + STEPS_PER_SLOT >= host.copy.1;
+            known.is_forgotten |= is_forgotten;
+            known.has_hidden_offer |= is_forgotten && known.has_ordinary_put && has_offers;
         }
         self.restart(who).await;
     }
@@ -158,6 +166,8 @@ impl Run {
                 last_step: 0,
                 is_acknowledged: false,
                 is_forgotten: false,
+                has_ordinary_put: false,
+                has_hidden_offer: false,
                 place: None,
                 has_failed: false,
             });
@@ -170,6 +180,7 @@ impl Run {
         let (gateway, client) = (life.gateway.clone(), life.clients[key].clone());
         let patience = self.world.network.timing.slot().mul_f64(rng.random_range(0.0..3.0));
         let is_durable = rng.random_bool(0.75);
+        known.has_ordinary_put |= !is_durable;
         println!("step {}: client {key} puts {number}, durably: {is_durable}", self.step);
         life.tasks.spawn(async move {
             if !is_durable {
@@ -192,7 +203,7 @@ impl Run {
         let life = self.hosts[who].life.as_mut().unwrap();
         let (gateway, id) = (life.gateway.clone(), known.payload.id());
         let had_ended = known.place.is_some() || known.has_failed;
-        let is_owed = known.is_acknowledged && !known.is_forgotten && !known.is_at_two_gateways();
+        let is_owed = known.is_acknowledged && !known.is_at_two_gateways();
         life.tasks.spawn(async move {
             match gateway.status(id).await {
                 Ok(None) => assert!(!is_owed && !had_ended, "an acknowledged put is unknown"),
@@ -220,6 +231,11 @@ impl Run {
                     .crash_after(self.rng.random_range(0..steps), self.rng.random()),
                 6..16 => self.hosts[who].copy = (self.hosts[who].data_dir.files.copy(), self.step),
                 16 => self.restore(who).await,
+                17..20 if self.has_wipes => self.restore(who).await,
+                20..23 if self.has_wipes => {
+                    self.hosts[who].copy = Default::default();
+                    self.restore(who).await;
+                }
                 _ => {}
             }
         }
@@ -251,10 +267,7 @@ impl Run {
             assert!(!known.has_failed || copies(known) < allowed, "put {number} has not failed");
             assert!(!known.has_failed || !self.world.outage.is_empty(), "put {number} has failed");
             let has_ended = known.place.is_some() || known.has_failed;
-            assert!(
-                has_ended || !known.is_acknowledged || known.is_forgotten,
-                "put {number} is lost"
-            );
+            assert!(has_ended || !known.is_acknowledged, "put {number} is lost");
         }
         let mut ordered = 0;
         for (key, line) in model.lines.iter().enumerate() {
@@ -263,7 +276,7 @@ impl Run {
                 let place = known
                     .place
                     .as_ref()
-                    .filter(|_| !known.is_forgotten && !known.is_at_two_gateways())?;
+                    .filter(|_| !known.has_hidden_offer && !known.is_at_two_gateways())?;
                 Some((place.slot, place.range.start, number))
             }));
             assert!(places.is_sorted(), "the puts of client {key} are out of order: {places:?}");
@@ -289,13 +302,13 @@ impl Run {
     }
 }
 
-async fn run(seed: u64, is_wide: bool) -> usize {
+async fn run(seed: u64, is_wide: bool, has_wipes: bool) -> usize {
     let mut rng = StdRng::seed_from_u64(seed);
     let (world, store) =
         (World::draw(&mut rng, is_wide), Disk::new(StdRng::from_rng(&mut rng), None));
     let _chain = JoinSet::from_iter([world.clone().run()]);
     let (hosts, model) = Default::default();
-    let mut run = Run { rng, world, store, hosts, model, step: 0, is_wide };
+    let mut run = Run { rng, world, store, hosts, model, step: 0, is_wide, has_wipes };
     run.restart(0).await;
     run.restart(1).await;
     while run.step < (SLOTS - 5) * STEPS_PER_SLOT {
@@ -314,19 +327,29 @@ async fn run(seed: u64, is_wide: bool) -> usize {
 
 #[test]
 fn puts_are_published_once_in_order_and_charged_once() {
-    run_seeds(300, false);
+    run_seeds(300, false, false);
 }
 
 #[test]
 fn puts_survive_any_notice_and_a_crash_at_any_archive_write() {
-    run_seeds(150, true);
+    run_seeds(150, true, false);
 }
 
-fn run_seeds(count: usize, is_wide: bool) {
+#[test]
+fn puts_survive_wiped_folders() {
+    run_seeds(60, true, true);
+}
+
+fn run_seeds(count: usize, is_wide: bool, has_wipes: bool) {
     let ordered = super::seeds().take(count).map(|seed| {
         println!("seed {seed}");
         let mut builder = tokio::runtime::Builder::new_current_thread();
-        builder.enable_time().start_paused(true).build().unwrap().block_on(run(seed, is_wide))
+        builder
+            .enable_time()
+            .start_paused(true)
+            .build()
+            .unwrap()
+            .block_on(run(seed, is_wide, has_wipes))
     });
     let ordered: usize = ordered.sum();
     println!("the order of {ordered} puts was checked");

@@ -1,4 +1,4 @@
-//! Puts that are answered as soon as they are on the gateway's disk, and their status.
+//! Puts that are answered as soon as they are on the gateway's disk and in its archive, and their status.
 
 use std::sync::Arc;
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
-use std::sync::Weak;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use larkspur_rollup::bundle::Digest;
@@ -137,6 +137,18 @@ impl Keeper {
     pub(crate) fn has_read(&self, slot: u64, id: PutId) -> bool {
         let blob = self.notes().open.get(&slot).and_then(Weak::upgrade);
         blob.is_some_and(|blob| blob.has_read(id))
+    }
+
+    /// Whether the ledger shows that the chain did not accept the blob of `place`. A lost record shows nothing.
+    pub(crate) async fn refutes(&self, place: &Place) -> Result<bool, ArchiveError> {
+        let recent = self.ledger.catalogue.borrow().settling(place.slot..=place.slot).cloned();
+        let record = match recent {
+            Some(record) => Some(record),
+            None => self.ledger.archived(place.slot, true).await?.map(Arc::new),
+        };
+        Ok(record.is_some_and(|record| {
+            record.blob.as_ref().is_none_or(|blob| blob.header != place.header)
+        }))
     }
 
     /// Whether the archive has the bytes at `place`, and a receipt for them as the payload with `digest`.

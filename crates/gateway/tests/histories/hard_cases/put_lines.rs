@@ -6,19 +6,19 @@ use crate::PutStatus;
 use crate::notebook::Files;
 
 /// So many payloads, of which a blob holds four.
-fn batches(count: u8) -> Vec<Payload> {
+pub(super) fn batches(count: u8) -> Vec<Payload> {
     let length = NETWORK.side.capacity_bytes() / 4 - 200;
     (0..count).map(|number| Payload::new(vec![number; length].into())).collect()
 }
 
-async fn queue_all(running: &Running, client: &Client, payloads: &[Payload]) {
+pub(super) async fn queue_all(running: &Running, client: &Client, payloads: &[Payload]) {
     for payload in payloads {
         let status = running.gateway.put_durably(client, payload.clone()).await;
         assert!(matches!(status, Ok(PutStatus::Queued { .. })), "{status:?}");
     }
 }
 
-async fn assert_in_order(running: &Running, payloads: &[Payload]) {
+pub(super) async fn assert_in_order(running: &Running, payloads: &[Payload]) {
     let mut places = Vec::new();
     for payload in payloads {
         match running.status(payload).await {

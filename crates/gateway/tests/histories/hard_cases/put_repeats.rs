@@ -225,7 +225,6 @@ async fn a_put_that_failed_under_the_last_release_stays_failed() {
 }
 
 #[tokio::test(start_paused = true)]
-#[ignore = "known bug open-1: BROKEN: an acknowledged put is unknown"]
 async fn a_queued_put_outlasts_its_data_dir() {
     for is_control in [true, false] {
         let (world, shelf, files) = world_and_files().await;
@@ -241,7 +240,6 @@ async fn a_queued_put_outlasts_its_data_dir() {
 }
 
 #[tokio::test(start_paused = true)]
-#[ignore = "known bug puts-20: BROKEN: it has 2 copies"]
 async fn a_folder_from_amid_a_slots_offers_leads_to_no_second_copy() {
     for is_control in [true, false] {
         let (world, shelf, files) = world_and_files().await;

@@ -45,12 +45,14 @@ async fn an_outcome_casts_no_doubt_on_a_corrected_record() {
 }
 
 #[tokio::test(start_paused = true)]
-#[ignore = "known bug archive-41: BROKEN: the put is still published"]
 async fn a_corrected_record_takes_back_its_outcomes() {
     let (_world, running) = corrected_gateway().await;
-    let status = running.gateway.status(batch().id()).await;
-    let is_published = matches!(status, Ok(Some(PutStatus::Published(_))));
-    demand(false, !is_published, "the put is still published");
+    let status = running.status(&batch()).await;
+    assert!(matches!(status, Some(PutStatus::Failed(_))), "{status:?}");
+    running.queue(&batch()).await;
+    sleep(3 * SLOT).await;
+    assert!(matches!(running.status(&batch()).await, Some(PutStatus::Published(_))));
+    assert_eq!(running.get(batch().digest).await, Ok(batch().bytes));
 }
 
 #[tokio::test(start_paused = true)]

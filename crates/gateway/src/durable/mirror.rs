@@ -1,0 +1,287 @@
+//! The archive's copy of a gateway's queue, from which a `data_dir` that was wiped or restored gets its
+//! puts back. `journal/a-queue-in-the-archive.md` has the design.
+//!
+//! An archive deletes nothing, so each file of the queue lies in a numbered *cell*, which is emptied
+//! and used again when its put has ended.
+//!
+//! Invariants:
+//! - A cell gets its label after its bytes, and loses it before them.
+//! - A cell is emptied only once its put has ended.
+//! - A put that `data_dir` has seen to its end never comes back, even from a restored archive.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use larkspur_objects::lane::REQUESTS_MAX;
+use larkspur_wire::PublicKey;
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+use tokio::time::sleep;
+
+use super::task::insist;
+use crate::refusal::PutRefusal;
+use crate::retrieval::archive::ArchiveError;
+use crate::retrieval::archive::queues::{Label, PART_BYTES, Queue};
+use crate::retrieval::ledger::Ledger;
+use crate::ticket::{PAYLOADS, SHARES, Ticket};
+
+/// The note with the least and the greatest number of a ticket whose put has ended.
+const ENDED: &str = "ended";
+/// The least count of cells that is written, so that a short queue never changes it.
+const CELLS_MIN: u64 = 16;
+/// How many parts of one file are moved at once.
+const PARTS_AT_ONCE: usize = 4;
+/// The bytes that are uploaded at once. They leave half of the store's turns to confirmations.
+const UPLOADS_BYTES_MAX: usize = 8 * PART_BYTES;
+/// How long an emptied cell stays unused. Some stores take one write a second for each name.
+const REST: Duration = Duration::from_secs(2);
+/// The same after a write to it got no answer, and so may yet take effect.
+const REST_AFTER_FAILURE: Duration = Duration::from_hours(1);
+
+/// One run's access to the mirror of its gateway's key.
+pub(crate) struct Mirror {
+    ledger: Arc<Ledger>,
+    key: PublicKey,
+    state: Mutex<State>,
+    uploads: Semaphore,
+    /// Held while the count of cells is raised.
+    counting: tokio::sync::Mutex<()>,
+    /// Held while files are brought back.
+    restoring: tokio::sync::Mutex<()>,
+}
+
+#[derive(Default)]
+struct State {
+    /// The cell of each file.
+    cells: BTreeMap<String, Arc<Cell>>,
+    /// The free cells below `next`. All from there on are free too.
+    free: BTreeSet<u64>,
+    next: u64,
+    /// What the note [`ENDED`] says.
+    ended: Option<RangeInclusive<u64>>,
+}
+
+/// The place of one file in the archive.
+pub(super) struct Cell {
+    number: u64,
+    file: String,
+    progress: tokio::sync::Mutex<Progress>,
+}
+
+#[derive(Default)]
+struct Progress {
+    /// Whether the archive has the file, or needs it no more.
+    is_done: bool,
+    length: usize,
+    /// How many tries to write it have begun and not succeeded.
+    unanswered: usize,
+}
+
+impl Mirror {
+    pub fn new(ledger: Arc<Ledger>, key: PublicKey) -> Self {
+        let (state, counting, restoring) = Default::default();
+        Self { ledger, key, state, uploads: Semaphore::new(UPLOADS_BYTES_MAX), counting, restoring }
+    }
+
+    fn queue(&self) -> Queue<'_> {
+        self.ledger.archive.queue(self.key)
+    }
+
+    /// The cell of `file`, which keeps it until it is [released](Self::release).
+    pub(super) fn cell(&self, file: String) -> Arc<Cell> {
+        let State { cells, free, next, .. } = &mut *self.state.lock();
+        let cell = cells.entry(file).or_insert_with_key(|file| {
+            let number = free.pop_first().unwrap_or(*next);
+            *next = (number + 1).max(*next);
+            Arc::new(Cell { number, file: file.clone(), progress: Default::default() })
+        });
+        cell.clone()
+    }
+
+    /// Makes sure that the gateway's own archive has `bytes` in `cell`.
+    pub(super) async fn fill(&self, cell: &Cell, bytes: &[u8]) -> Result<(), PutRefusal> {
+        let (queue, mut progress) = (self.queue(), cell.progress.lock().await);
+        if progress.is_done {
+            return Ok(());
+        }
+        progress.length = bytes.len();
+        progress.unanswered += 1;
+        let upload = async |part: usize| {
+            let bytes = bytes.chunks(PART_BYTES).nth(part).expect("it has so many");
+            let _turn = self.uploads.acquire_many(bytes.len() as u32).await;
+            queue.put_part(cell.number, part, bytes).await
+        };
+        let parts = stream::iter(0..bytes.len().div_ceil(PART_BYTES)).map(upload);
+        let parts = parts.buffer_unordered(PARTS_AT_ONCE).try_collect::<()>();
+        let (parts, count) = tokio::join!(biased; parts, self.count(cell.number));
+        parts.and(count)?;
+        let label = Label { file: cell.file.clone(), length: bytes.len() };
+        queue.put_label(cell.number, Some(&label)).await?;
+        progress.unanswered -= 1;
+        self.ledger.check_identity().await?;
+        progress.is_done = true;
+        Ok(())
+    }
+
+    /// Makes sure that the next run looks at `cell`. It asks each time, since the archive may have changed.
+    async fn count(&self, cell: u64) -> Result<(), ArchiveError> {
+        let queue = self.queue();
+        if queue.cells().await? <= cell {
+            let _turn = self.counting.lock().await;
+            if queue.cells().await? <= cell {
+                queue.put_cells(self.cells_needed()).await?;
+            }
+        }
+        Ok(())
+    }
+
+    fn cells_needed(&self) -> u64 {
+        self.state.lock().next.next_power_of_two().max(CELLS_MIN)
+    }
+
+    /// Notes in `data_dir` that the put of `ticket` is ending, so that only its file can bring it back.
+    pub(super) async fn note_end(&self, ticket: &Ticket) {
+        let note = {
+            let (ended, serial) = (&mut self.state.lock().ended, ticket.serial);
+            let (least, greatest) = ended.take().map_or((serial, serial), |all| all.into_inner());
+            let ended = ended.insert(least.min(serial)..=greatest.max(serial));
+            self.ledger.notebook.replace(ENDED.into(), format!("{} {}", ended.start(), ended.end()))
+        };
+        note.insist().await;
+    }
+
+    /// The greatest number of a ticket whose put has ended. New ones must be greater.
+    pub(super) fn last_ended(&self) -> u64 {
+        self.state.lock().ended.as_ref().map_or(0, |ended| *ended.end())
+    }
+
+    /// Every file that has a cell.
+    pub(super) fn files(&self) -> BTreeSet<String> {
+        self.state.lock().cells.keys().cloned().collect()
+    }
+
+    /// Empties the cells of `files`, whose puts have ended, and frees them, however long that takes.
+    pub(super) async fn release(&self, files: Vec<String>) {
+        let cells = files.iter().filter_map(|file| self.state.lock().cells.remove(file));
+        join_all(cells.map(|cell| self.empty(cell))).await;
+    }
+
+    async fn empty(&self, cell: Arc<Cell>) {
+        let (length, mut has_failed) = {
+            let mut progress = cell.progress.lock().await;
+            progress.is_done = true;
+            (progress.length, progress.unanswered > 0)
+        };
+        let (queue, number) = (self.queue(), cell.number);
+        let empty = || async {
+            // Another archive may have a put of this key in that cell.
+            self.ledger.check_identity().await?;
+            queue.put_label(number, None).await?;
+            for part in 0..length.div_ceil(PART_BYTES) {
+                queue.put_part(number, part, &[]).await?;
+            }
+            Ok::<_, PutRefusal>(())
+        };
+        while Box::pin(empty()).await.is_err() {
+            has_failed = true;
+            sleep(REST).await;
+        }
+        sleep(if has_failed { REST_AFTER_FAILURE } else { REST }).await;
+        self.state.lock().free.insert(number);
+    }
+
+    /// Gives `data_dir` the files of the queue that it has lost, however long that takes. It comes
+    /// before all else that a run does with its mirror.
+    pub(super) async fn restore(&self) {
+        let notebook = &self.ledger.notebook;
+        if !notebook.has_files() {
+            return;
+        }
+        let known = notebook.insist(|files| {
+            let mut known = BTreeSet::new();
+            for folder in [PAYLOADS, SHARES] {
+                known.extend(files.list(folder)?.iter().map(|name| format!("{folder}/{name}")));
+            }
+            // Without that note, the outcomes still tell which puts have ended.
+            Ok((known, files.read(ENDED).unwrap_or_default()))
+        });
+        let (known, ended) = known.await;
+        let ended = ended
+            .split_once(' ')
+            .and_then(|(least, greatest)| Some(least.parse().ok()?..=greatest.parse().ok()?));
+        let _restoring = self.restoring.lock().await;
+        let (count, labels) = insist(|| self.labels()).await;
+        let is_lost = |label: &Label| {
+            let ticket = [PAYLOADS, SHARES].iter().find_map(|folder| {
+                let ticket = Ticket::parse(label.file.split_once('/')?.1)?;
+                (ticket.file(folder) == label.file).then_some(ticket)
+            });
+            let has_ended = |serial| ended.as_ref().is_some_and(|ended| ended.contains(&serial));
+            !known.contains(&label.file) && ticket.is_some_and(|ticket| !has_ended(ticket.serial))
+        };
+        let lost = Vec::from_iter(labels.keys().copied().filter(|cell| is_lost(&labels[cell])));
+        if !lost.is_empty() {
+            tracing::warn!(files = lost.len(), "the archive has queued puts that `data_dir` lacks");
+        }
+        let labelled = &labels;
+        let fetch = |cell: u64| insist(move || self.fetch(cell, &labelled[&cell]));
+        stream::iter(lost).for_each_concurrent(REQUESTS_MAX, fetch).await;
+        self.take_over(labels, ended);
+        // One long queue must not slow every later start.
+        if count > 4 * self.cells_needed() {
+            _ = self.queue().put_cells(self.cells_needed()).await;
+        }
+    }
+
+    /// Waits for the archive's part of [`Self::restore`], if that is under way, and tells whether it was.
+    pub async fn outwait_restore(&self) -> bool {
+        let is_under_way = self.restoring.try_lock().is_err();
+        drop(self.restoring.lock().await);
+        is_under_way
+    }
+
+    /// Whether files are on their way to the archive or from it.
+    pub(super) fn is_busy(&self) -> bool {
+        self.uploads.available_permits() < UPLOADS_BYTES_MAX || self.restoring.try_lock().is_err()
+    }
+
+    /// The count of cells, and the label of each that is in use.
+    async fn labels(&self) -> Result<(u64, BTreeMap<u64, Label>), PutRefusal> {
+        let queue = &self.queue();
+        let count = queue.cells().await?;
+        let read = |cell| async move {
+            Ok::<_, ArchiveError>(queue.label(cell).await?.map(|label| (cell, label)))
+        };
+        let labels: Vec<_> =
+            stream::iter(0..count).map(read).buffered(REQUESTS_MAX).try_collect().await?;
+        // Another archive knows nothing of this gateway's queue.
+        self.ledger.check_identity().await?;
+        Ok((count, labels.into_iter().flatten().collect()))
+    }
+
+    /// Copies the file in `cell` to `data_dir`. If it is damaged, its put then fails as for any damaged file.
+    async fn fetch(&self, cell: u64, label: &Label) -> Result<(), PutRefusal> {
+        let queue = self.queue();
+        let parts = stream::iter(0..label.length.div_ceil(PART_BYTES));
+        let parts = parts.map(|part| queue.part(cell, part)).buffered(PARTS_AT_ONCE);
+        let (file, bytes) = (label.file.clone(), parts.try_collect::<Vec<_>>().await?.concat());
+        self.ledger.check_identity().await?;
+        Ok(self.ledger.notebook.work_aside(move |files| files.store(&file, &bytes)).await?)
+    }
+
+    fn take_over(&self, labels: BTreeMap<u64, Label>, ended: Option<RangeInclusive<u64>>) {
+        let mut cells = BTreeMap::new();
+        for (number, Label { file, length }) in labels {
+            let progress = Progress { is_done: true, length, unanswered: 0 }.into();
+            cells.insert(file.clone(), Arc::new(Cell { number, file, progress }));
+        }
+        let used = BTreeSet::from_iter(cells.values().map(|cell| cell.number));
+        let next = used.last().map_or(0, |last| last + 1);
+        let free = (0..next).filter(|number| !used.contains(number)).collect();
+        *self.state.lock() = State { cells, free, next, ended };
+    }
+}
