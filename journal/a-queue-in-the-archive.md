@@ -17,6 +17,7 @@ A start copies back the files that `data_dir` lacks, and then goes on as from an
 | A wiped gateway is first started with a wrong key or archive | `ended` is a range, and not a bound, so it does not hide the older cells. |
 | A write that got no answer takes effect later | The put is not taken back, and the write is repeated. Its cell then rests for an hour before another put gets it. |
 | The volume is not mounted | The archive's identity is checked after each copy and each read. |
+| The archive loses an object | A round writes the count and the cells' names again. Bytes are not checked: if those and `data_dir` are both lost, the put is `failed`. |
 | An upgrade, a new key or a restored archive leaves a file with no cell | It is copied at the start, before a repeat of it is acknowledged. |
 
 ## Options that lost

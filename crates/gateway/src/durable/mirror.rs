@@ -41,6 +41,8 @@ const UPLOADS_BYTES_MAX: usize = 8 * PART_BYTES;
 const REST: Duration = Duration::from_secs(2);
 /// The same after a write to it got no answer, and so may yet take effect.
 const REST_AFTER_FAILURE: Duration = Duration::from_hours(1);
+/// The pause after the check of each cell.
+const CHECK_PAUSE: Duration = Duration::from_secs(1);
 
 /// One run's access to the mirror of its gateway's key.
 pub(crate) struct Mirror {
@@ -192,6 +194,44 @@ impl Mirror {
         }
         sleep(if has_failed { REST_AFTER_FAILURE } else { REST }).await;
         self.state.lock().free.insert(number);
+    }
+
+    /// Goes round the count and the labels, and writes again those that are lost, until it is dropped.
+    pub(super) async fn keep_checking(&self) {
+        loop {
+            sleep(self.ledger.timing().slot()).await;
+            let cells = self.state.lock().next;
+            if cells > 0 && self.queue().lacks(None).await == Ok(true) {
+                let _turn = self.counting.lock().await;
+                _ = self.queue().put_cells(self.cells_needed()).await;
+            }
+            for number in 0..cells {
+                if self.queue().lacks(Some(number)).await == Ok(true) {
+                    Box::pin(self.relabel(number)).await;
+                }
+                sleep(CHECK_PAUSE).await;
+            }
+        }
+    }
+
+    async fn relabel(&self, number: u64) {
+        if self.ledger.check_identity().await.is_err() {
+            return;
+        }
+        let is_free = self.state.lock().free.remove(&number);
+        if is_free {
+            let cell = Cell { number, file: String::new(), progress: Default::default() };
+            return self.empty(Arc::new(cell)).await;
+        }
+        let cell = self.state.lock().cells.values().find(|cell| cell.number == number).cloned();
+        let Some(cell) = cell else { return };
+        let mut progress = cell.progress.lock().await;
+        let is_in_use = self.state.lock().cells.contains_key(&cell.file);
+        if is_in_use && progress.is_done {
+            let label = Label { file: cell.file.clone(), length: progress.length };
+            let written = self.queue().put_label(number, Some(&label)).await;
+            progress.unanswered += usize::from(written.is_err());
+        }
     }
 
     /// Gives `data_dir` the files of the queue that it has lost, however long that takes. It comes

@@ -55,6 +55,7 @@ impl Gateway {
             self.look_for_lost_notes(),
             self.ledger.notebook.clone().keep_saving(),
             self.outcomes.keep_checking(),
+            self.mirror.keep_checking(),
             self.probe_reads(),
             tend,
         );

@@ -21,7 +21,7 @@
 //! | `blobs/SLOT/column-N` | one column, whose segment no source can give whole | `blob` |
 //! | `payloads/XX/KECCAK` | the number of a slot from which that payload was archived | `blob` |
 //! | `puts/…` | how durable puts have ended, as `outcomes` describes | `archive/sweep` |
-//! | `queues/KEY/…` | the durable puts that have not ended, as `queues` describes | `durable/mirror`, at a start |
+//! | `queues/KEY/…` | the durable puts that have not ended, as `queues` describes | `durable/mirror` |
 //! | `settlement/…` | what proves payloads to Ethereum, as `larkspur-signers` describes | `archive/sweep` |
 //! | `inventory/puts/…`, `inventory/settlement/…` | nothing: that object has been there | `archive/sweep` |
 //! | `everything` | the slots of which it has yet to be seen whether they were copied | `keeper/custody` |

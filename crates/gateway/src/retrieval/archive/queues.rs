@@ -51,6 +51,13 @@ impl Queue<'_> {
         self.archive.write(&format!("{}/cells", self.folder), &count.to_le_bytes()).await
     }
 
+    /// Whether the label of `cell` is lost or damaged, or with no cell their count.
+    pub async fn lacks(&self, cell: Option<u64>) -> Result<bool> {
+        let name = cell.map_or("cells".into(), |cell| cell.to_string());
+        let name = format!("{}/{name}", self.folder);
+        Ok(self.archive.if_there(|| self.archive.read(&name)).await?.is_none())
+    }
+
     /// The label of `cell`, unless that is free or lost.
     pub async fn label(&self, cell: u64) -> Result<Option<Label>> {
         let name = format!("{}/{cell}", self.folder);

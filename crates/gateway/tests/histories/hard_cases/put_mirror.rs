@@ -146,6 +146,20 @@ async fn a_damaged_mirror_fails_one_put_and_hides_no_other() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_lost_label_and_count_are_written_again() {
+    let (world, shelf, files) = world_and_files().await;
+    let untold = world.start_untold(&shelf, USUAL);
+    untold.queue(&batch()).await;
+    ["cells", "0"].iter().for_each(|name| shelf.remove(&shelf.mirror_object(name)));
+    sleep(2 * SLOT).await;
+    drop(untold);
+    files.restore(Default::default());
+    let running = world.start(&shelf, USUAL);
+    sleep(3 * SLOT).await;
+    assert_in_order(&running, &[batch()]).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_mirror_does_not_grow_with_time() {
     let (world, shelf, _) = world_and_files().await;
     let running = world.start(&shelf, USUAL);
