@@ -31,3 +31,29 @@ These are the custodians, of 161, that failed an audit at 12, 36 and 60 s in `cr
 | 3,000 | 161, 136, 55 | 159, 159, 146 | 159, 0, 0 |
 | 3,600 | 145, 14, 7 | 157, 155, 155 | 120, 0, 0 |
 | 4,200 | 11, 2, 0 | 0, 0, 0 | 0, 0, 0 |
+
+## When a wait ends
+
+**Problem.** A slot that is rejected or undecided may have a blob or none. Four rules in turn said when a node may stop waiting for one, and each left a way to lose it ([custody-73](bugs/custody-73.md), [74](bugs/custody-74.md), [80](bugs/custody-80.md), [83](bugs/custody-83.md)).
+They all took an answer that shows nothing for a denial: silence, or "absent" from a disk that was not there.
+
+**The rule** (`archive/denials.rs`). Only those who *would know* can deny a slot. A node whose folder is newer than the slot, or whose file was damaged, says *unknown*. Where one band is a blob, the wait ends when all have answered,
+or when those who would know outweigh the silent, by heads and by stake. A first few stand for all if four fifths of them answer and most would know. In a larger network one who would know is enough.
+Once a manifest shows that an awaited slot had a blob, the node seeks the whole of it if need be, as for an accepted one.
+The same rule holds for a new disk, after a restart, and for a running node. The folder keeps the outcome (`store/src/lacks.rs`), so a restart changes nothing.
+
+| What lost | Why |
+|---|---|
+| Wait for everybody | One stopped peer and one empty slot keep a new disk unready for an hour. |
+| A share of all answers | Five new disks of six make any share. In a large network too: the histories found 63 new disks ready without the blob of a holder that was away. |
+| Only nodes that were running would know | After everything has stopped, one validator that stays down keeps all unready. |
+| Let silence confirm no expiry that the folder has noted | Peers with the shorter period may never have heard of those slots, so a rolling lengthening stalled at its first node (real). Three attempts still do. |
+| A majority in large networks too | Silent colluders and one withheld blob would make 10,000 nodes unready. No single disk matters there. |
+
+**Cost.** While half of a small network is silent, by heads or by stake, each slot without a blob keeps the rest at 206, until enough answer or the slot expires. They still vote and serve.
+So it does a new disk among three validators of which one is down. A slot from before every validator's folder needs an answer from each: beside one stopped peer, four new folders on an idle chain were still at 206 after seven minutes (real). bb811bb2 takes *unknown* for silence, and its own new disks still say *absent*.
+
+**What no rule can tell.** If most validators never had a blob, the chain has not accepted it, and all who have it are away, the rest see just what an empty slot shows. They say 200, and go on asking at growing intervals.
+A folder that is restored from a copy likewise cannot tell that it once had more. So the manual replaces disks only while all nodes are up.
+
+A suspicion was that decisions, which `Adoption::before` passes on at once, could start a repair in a folder that had yet to be judged. They cannot: `decisions_on_slots_that_were_never_announced_change_no_file`.

@@ -56,8 +56,6 @@ These are suspicions from reading, or things seen once. None has a test that fai
 - A handshake that is sent blind, with a valid record, costs a signature check that discovery's meter may not count.
 - A proxy that passes `/v1/peers` but not `/v1/node` should stop a gateway's 404s since [clock-10](clock-10.md).
 - Both twins might exit if registrars show a stale claim, and then a fresh one after a gap.
-- Decisions bypass `Adoption::before`, so repair might overwrite rows of an unmarked folder that were never examined.
-- Three silent attempts end the wait for a rejected slot, so replacing disks may still lose a long rejected blob. `learn_expiry` runs before the check for a silent keeper.
 - `gateway_payload_bytes_total` counts each answered put, also a repeat that costs no quota (by reading). The manual now says so. No metric shows what a quota was charged.
 - Node's `fetch` probably gives up after 300 s, before the TypeScript client's own limit.
 - A node that was never in a set said 200 while a `get` through it failed.

@@ -12,6 +12,7 @@ for expired, and says so in turn. To take any run of absent old slots for expire
 
 **Cost.** A new reason on the wire, which bb811bb2 drops. If over a third of the peers asked have new disks at once, or lie, the false alarm remains. Colluders with a lucky sample can hide the loss of slots that are over an hour old.
 
-**Still open.** With new disks at three of five validators, a node counts 39 expired slots as lost (in virtual time). `several_new_disks_owe_nothing_that_had_expired_before_the_period_grew` is marked. No further fix was tried.
+**Second fix.** With new disks at three of five validators, a node still counted 39 expired slots as lost (in virtual time). A new disk now declines with *unknown* ([the rule for waiting](../repair.md#when-a-wait-ends)). If all who were asked have answered, the share leaves those out.
+`several_new_disks_owe_nothing_that_had_expired_before_the_period_grew` failed before. Once every honest keeper has a new disk, one liar can hide the alarm for slots that are over an hour old.
 
 **Found by.** A tester, by reading.

@@ -10,6 +10,7 @@
 
 **Cost.** The node says 206 until it has caught up. Nodes that are cut off together and hear each other still cannot tell such a slot from an empty one among silent colluders, until the chain decides it.
 
-**Still open.** Two of four validators are cut off together for ten slots, and one is then ready without four of those (in virtual time). `nodes_that_were_cut_off_together_wait_for_undecided_slots` is marked. No further fix was tried.
+**Second fix.** Two of four validators that were cut off together heard each other, and one was then ready without four of ten slots (in virtual time). [The rule for waiting](../repair.md#when-a-wait-ends) replaces the first fix. It also covers slots that the chain has rejected meanwhile, and a restart.
+`nodes_that_were_cut_off_together_wait_for_undecided_slots` and `nodes_that_were_cut_off_together_wait_for_rejected_slots_through_a_restart` failed before.
 
 **Found by.** A tester, on real processes.

@@ -10,6 +10,7 @@
 
 **Cost.** One more attempt at each start, for one period after a change. Rejected slots of that span are fetched, but not waited for.
 
-**Still open.** The node is ready without 41 of 50 rejected slots (in virtual time). `a_folder_from_before_the_period_grew_waits_for_rejected_slots` is marked. No further fix was tried.
+**Second fix.** The node was still ready without 41 of 50 rejected slots (in virtual time). It now goes back through those too, until peers say *expired*, or deny an accepted one.
+`a_folder_from_before_the_period_grew_waits_for_rejected_slots` failed before. Peers of bb811bb2 never say *expired*, so beside them an idle chain's slots are asked for one by one, once.
 
 **Found by.** A tester, on real processes.

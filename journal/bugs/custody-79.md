@@ -4,7 +4,7 @@
 
 **Cause.** The fix of [custody-73](custody-73.md) awaits a rejected slot that has no file. Only a slot that was still ahead got an empty one, and peers' denial was kept only in memory. No release had this bug.
 
-**Fix.** Once peers have denied such a slot, the node leaves the empty file too (`DiskRequest::NoteDenial`). Silence leaves none. The slot is still sought, and only readiness no longer waits for it.
+**Fix.** Once peers have denied such a slot, the node leaves the empty file too (`Lack::Denied`). Silence leaves none. The slot is still sought, and only readiness no longer waits for it.
 
 **Test.** `a_restart_does_not_wait_again_for_empty_slots_from_before_the_disk`.
 

@@ -10,7 +10,7 @@
 
 **Cost.** While a peer is down, a new disk may wait for each empty slot twice.
 
-**Still open.** A node that is owed nothing else is ready while the keeper is still away. A restart in that time also ends the wait ([custody-79](custody-79.md), by reading).
-`two_new_disks_wait_for_a_stopped_keeper_of_only_rejected_blobs` is marked. To wait for every keeper lost: one stopped peer and one empty slot would keep a new disk unready for an hour.
+**Second fix.** A node that was owed nothing else was still ready while the keeper was away. A new disk's denial no longer counts ([the rule for waiting](../repair.md#when-a-wait-ends)).
+`two_new_disks_wait_for_a_stopped_keeper_of_only_rejected_blobs` and `five_new_disks_wait_for_one_stopped_keeper_through_a_restart` failed before.
 
 **Found by.** A tester's script, which was then played in virtual time.

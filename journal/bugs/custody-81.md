@@ -8,7 +8,6 @@
 
 **Test.** `a_new_disk_does_not_wait_for_the_expired_slots_of_a_leaver`.
 
-**Still open.** If over a third of them have left, the node still waits until the longer period has passed for those slots. `a_new_disk_does_not_wait_for_expired_slots_after_half_have_left` is marked.
-To take the share of today's validators instead has not been tried.
+**Second fix.** If over a third of them had left, the node still waited. The same share of today's validators now does too. `a_new_disk_does_not_wait_for_expired_slots_after_half_have_left` failed before.
 
 **Found by.** A tester, on real processes.

@@ -112,7 +112,7 @@ const REQUESTS = {
 
 const ANSWERS = {
   Cells: [9, struct({ slot, line, first: u16, count: u8, proven: rest })],
-  Decline: [16, struct({ slot, reason: oneOf("busy", "absent", "expired") })],
+  Decline: [16, struct({ slot, reason: oneOf("busy", "absent", "expired", "unknown") })],
   Page: [65, struct({ hop, slot, index: u16, header, proven: rest })],
 } as const;
 

@@ -2,15 +2,16 @@
 //!
 //! A slot is *owed* if it is known to have had a blob that the node should keep. Readiness waits for it until
 //! it is repaired, or shown to be lost. A slot is only *awaited* if peers may have a blob that the node has
-//! missed. A few fruitless attempts end that wait, and no loss is counted.
+//! missed. Their [denials](super::denials) end that wait, and no loss is counted.
 //!
-//! Invariant: a builder that withholds its blob makes no node unready that stays up and hears its peers.
+//! Invariant: a builder that withholds its blob makes no node unready that stays up and hears most of its peers.
 
 use larkspur_grid::Axis;
 use larkspur_wire::Time;
 
 use super::inventory::{Entry, Inventory, Outcome};
-use crate::machine::Backlog;
+use crate::machine::{Backlog, Lack};
+use crate::tuning::archive::FRUITLESS_ATTEMPTS_MAX;
 
 impl Entry {
     /// Whether it lacks lines that can exist. Lines count only once they are synced.
@@ -37,43 +38,58 @@ impl Entry {
 
     /// Members may have called a blob available that the chain has rejected, or has yet to decide. Disks that
     /// are replaced in turn must not lose it.
-    fn is_awaited(&self, now: Time) -> bool {
+    pub fn is_awaited(&self, now: Time) -> bool {
+        let is_suspended =
+            self.retries.is_unheard && self.retries.unanswered >= FRUITLESS_ATTEMPTS_MAX;
+        let was_cut_off = self.retries.was_cut_off && !is_suspended && now >= self.info.end();
         let may_have_missed = match self.outcome {
             _ if self.is_expired => false,
-            Some(Outcome::NoBlob) => self.may_have_lost && self.has_lost_file,
+            Some(Outcome::NoBlob) if is_suspended => false,
+            Some(Outcome::NoBlob) => self.may_have_lost && self.has_lost_file || was_cut_off,
             Some(Outcome::Accepted(_)) => false,
-            None => self.may_have_lost || self.retries.was_cut_off && now >= self.info.end(),
+            None => self.may_have_lost || was_cut_off,
         };
         let has_source = self.info.validators.len() > 1 || self.unchecked().is_some();
-        may_have_missed && has_source && !self.retries.seems_absent() && self.is_short()
+        may_have_missed && has_source && !self.retries.denials.end_wait() && self.is_short()
     }
 
-    /// Whether it is a rejected slot without a file, for which the node has stopped waiting.
-    pub fn was_awaited_in_vain(&self) -> bool {
-        self.is_rejected() && self.has_lost_file && !self.is_expired && self.retries.seems_absent()
+    /// What a later run should know of a slot whose repair has just found nothing.
+    pub fn lack(&self, now: Time) -> Option<Lack> {
+        match &self.retries {
+            _ if self.is_lost(now) => Some(Lack::Lost),
+            _ if self.accepted().is_some() => None,
+            retries if retries.denials.end_wait() => {
+                (self.has_lost_file || retries.was_cut_off).then_some(Lack::Denied)
+            }
+            retries => retries.was_cut_off.then_some(Lack::Unanswered),
+        }
     }
 
     /// Whether the node's readiness waits for this slot.
     pub fn is_pending(&self, now: Time) -> bool {
-        !self.retries.has_given_up() && (self.is_owed(now) || self.is_awaited(now))
+        !self.retries.has_given_up() && self.is_owed(now) || self.is_awaited(now)
     }
 
     /// Whether the node has given up on a blob that is known to have existed.
     pub fn is_lost(&self, now: Time) -> bool {
-        self.retries.has_given_up() && self.is_owed(now)
+        self.retries.has_given_up() && self.is_owed(now) && !self.is_awaited(now)
     }
 }
 
 impl Inventory {
-    /// The newest accepted slot that the node lacks and takes for expired, until peers have denied it too.
+    /// The newest slot that the node lacks and takes for expired, until peers have denied it too.
     ///
     /// A folder knows only when its own period grew, and its peers' may have grown long before. Slots expire
-    /// in order, so one denial stands for all older ones.
+    /// in order, so their word that one has expired stands for all older ones.
     pub fn doubted_expiry(&self, now: Time) -> Option<u64> {
-        let is_lacking =
-            |entry: &&Entry| entry.is_expired && entry.accepted().is_some() && entry.is_short();
-        let newest = self.in_custody(now).rfind(is_lacking)?;
-        (!newest.retries.seems_absent()).then_some(newest.info.slot)
+        let is_sought = |entry: &&Entry| {
+            let denials = &entry.retries.denials;
+            let may_have_blob = entry.accepted().is_some()
+                || (entry.has_lost_file || entry.unchecked().is_some()) && !denials.end_wait();
+            entry.is_expired && entry.is_short() && (may_have_blob || denials.show_expiry)
+        };
+        let newest = self.in_custody(now).rfind(is_sought)?;
+        (!newest.retries.denials.show_expiry).then_some(newest.info.slot)
     }
 
     /// The slots whose lines should be on disk at `now`, and are not.

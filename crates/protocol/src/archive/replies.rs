@@ -19,7 +19,7 @@ enum Reply {
 pub(super) enum Gist {
     /// Nobody has answered.
     Silence,
-    /// All who have answered say "absent".
+    /// All who have answered lack the lines.
     Denial,
     /// Somebody has sent data, or is busy.
     Mixed,
@@ -97,16 +97,17 @@ impl Replies {
             )
     }
 
-    /// Whether more of `validators` say "expired" than can be colluding.
+    /// Whether more of `validators` say "expired" than can be colluding. If all have answered, so that no keeper
+    /// is hidden, those who cannot know are left out.
     pub fn show_expiry(&self, validators: &ValidatorSet, colluders_max: Share) -> bool {
-        let says_so = |peer| self.0[&peer] == Reply::Declined(Declined::Expired);
-        self.has(Declined::Expired)
-            && has_share(
-                validators,
-                expiry_share(colluders_max),
-                self.asked_of(validators),
-                says_so,
-            )
+        let says = |peer, reason| self.0[&peer] == Reply::Declined(reason);
+        let have_all_answered = self.asked_of(validators).all(|peer| self.0[&peer] != Reply::None);
+        let judges = self
+            .asked_of(validators)
+            .filter(|&peer| !have_all_answered || !says(peer, Declined::Unknown));
+        let says_so = |peer| says(peer, Declined::Expired);
+        judges.clone().any(says_so)
+            && has_share(validators, expiry_share(colluders_max), judges, says_so)
     }
 
     /// Like [`Self::show_expiry`], but the share is of all other `validators`, whether asked or not. It then
@@ -115,18 +116,28 @@ impl Replies {
         let says_so = |peer| self.0.get(&peer) == Some(&Reply::Declined(Declined::Expired));
         let others =
             validators.numbers().iter().copied().filter(|&peer| peer != env.me().validator);
-        self.has(Declined::Expired)
+        others.clone().any(says_so)
             && has_share(validators, expiry_share(env.network().colluders_max), others, says_so)
     }
 
-    /// The peers that have answered, and are not busy.
-    pub fn answerers(&self) -> impl Iterator<Item = Validator> {
-        let is_answer = |reply| !matches!(reply, Reply::None | Reply::Declined(Declined::Busy));
-        self.0.iter().filter(move |&(_, &reply)| is_answer(reply)).map(|(&peer, _)| peer)
+    /// The peers that lack the lines, each with whether it would know if anybody had them.
+    pub fn deniers(&self) -> impl Iterator<Item = (Validator, bool)> {
+        self.0.iter().filter_map(|(&peer, reply)| match reply {
+            Reply::Declined(Declined::Absent | Declined::Expired) => Some((peer, true)),
+            Reply::Declined(Declined::Unknown) => Some((peer, false)),
+            Reply::Declined(Declined::Busy) | Reply::Data | Reply::None => None,
+        })
+    }
+
+    /// Whether over half of the `validators` that were asked lack the lines, and would know of them.
+    pub fn most_would_know(&self, validators: &ValidatorSet) -> bool {
+        let knowing =
+            self.deniers().filter(|&(peer, would_know)| would_know && validators.contains(peer));
+        2 * knowing.count() > self.asked_of(validators).count()
     }
 
     fn has_denial(&self) -> bool {
-        self.has(Declined::Absent) || self.has(Declined::Expired)
+        self.deniers().next().is_some()
     }
 
     fn asked_of(&self, validators: &ValidatorSet) -> impl Iterator<Item = Validator> + Clone {

@@ -2,19 +2,19 @@
 //!
 //! Invariant: silence and slowness never count towards a loss. They lengthen the next attempt's timeout.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use larkspur_grid::Axis;
-use larkspur_wire::{Time, Timing, Validator};
+use larkspur_wire::Time;
 
+use super::denials::Denials;
 use super::inventory::{Entry, Inventory};
 use super::quiet::repairs_from;
-use super::replies::{Gist, Replies};
+use super::replies::Replies;
 use crate::endpoint::Env;
 use crate::tuning::archive::{
-    AGE_TO_RETRY_MAX, BUSY_TIMEOUT, FRUITLESS_ATTEMPTS_MAX, HANDOVER_TIME, HEADERLESS_SLOTS,
-    MISSES_TO_GIVE_UP, RETRY, RETRY_GROWTH, RETRY_MAX, STALL, TIMEOUT_MAX,
+    AGE_TO_RETRY_MAX, BUSY_TIMEOUT, HANDOVER_TIME, HEADERLESS_SLOTS, MISSES_TO_GIVE_UP, RETRY,
+    RETRY_GROWTH, RETRY_MAX, STALL, TIMEOUT_MAX,
 };
 use crate::tuning::fetch::CREDIT_PER_UNIT;
 
@@ -50,23 +50,23 @@ pub(super) struct Retries {
     /// Attempts since something last changed, which set the wait before the next.
     pub attempts: u8,
     /// The attempts that went unanswered, each of which doubles the timeout.
-    unanswered: u8,
+    pub unanswered: u8,
     /// Whether peers have said that they lack the lines, and nothing has changed since.
     is_absent: bool,
     /// How many attempts have found it unreadable although the node's connection was seen to work.
     misses: u8,
     /// [`Inventory::deliveries`] at the latest miss.
     deliveries_at_miss: u64,
-    /// How many attempts have found no line, however few answered.
-    fruitless: u8,
-    /// Whether anybody has answered any attempt.
-    was_answered: bool,
-    /// In a network so small that any one custodian may have the blob, those who have answered in vain.
-    answerers: BTreeSet<Validator>,
-    /// Whether nobody at all answered its attempts, and peers have been heard since.
+    /// Whether an earlier run has counted it as lost.
+    pub was_lost: bool,
+    pub denials: Denials,
+    /// Whether an attempt has met too much silence to tell a slot without a blob from one that the node has missed.
     pub was_cut_off: bool,
-    /// Whether it is a rejected slot that has been given its one further wait.
-    is_awaited_again: bool,
+    /// In a large network, whether an attempt has met such silence, and no peer has since spoken of this
+    /// slot or a later one.
+    pub is_unheard: bool,
+    /// Whether its denials have been set aside once.
+    pub is_awaited_again: bool,
 }
 
 impl Retries {
@@ -80,30 +80,12 @@ impl Retries {
     }
 
     pub fn has_given_up(&self) -> bool {
-        self.misses >= MISSES_TO_GIVE_UP
-    }
-
-    /// Whether it has been sought long enough for a slot that nobody need have.
-    pub fn seems_absent(&self) -> bool {
-        self.fruitless >= FRUITLESS_ATTEMPTS_MAX
+        let has_tried_again = self.is_absent || self.unanswered > 0;
+        self.misses >= MISSES_TO_GIVE_UP || self.was_lost && has_tried_again
     }
 }
 
 impl Entry {
-    /// Counts an attempt towards [`Retries::seems_absent`].
-    fn count_fruitless(&mut self, ending: Ending, gist: Gist) {
-        let expects_absence = self.is_rejected() || self.is_expired;
-        let retries = &mut self.retries;
-        retries.was_answered |= gist != Gist::Silence;
-        if ending == Ending::Found {
-            retries.fruitless = 0;
-        } else if expects_absence && (gist == Gist::Denial || ending != Ending::Unanswered) {
-            retries.fruitless = FRUITLESS_ATTEMPTS_MAX;
-        } else if expects_absence || gist != Gist::Silence || !self.may_have_lost {
-            retries.fruitless = retries.fruitless.saturating_add(1);
-        }
-    }
-
     pub fn queue(&self, now: Time) -> Queue {
         match self.retries {
             _ if self.is_rejected() || self.is_expired => Queue::Doubtful,
@@ -144,11 +126,11 @@ impl Entry {
     }
 
     /// The wait for the next attempt. A slot that never had a blob gets only a handful in its hour.
-    fn wait(&self, now: Time) -> Duration {
+    fn wait(&self, now: Time, is_doubted_expiry: bool) -> Duration {
         let (slot, age) = (self.info.timing.slot(), now.since(self.info.start));
         let may_exist = self.header.is_some() || age < HEADERLESS_SLOTS * slot;
         let most = match () {
-            _ if self.is_pending(now) => slot,
+            _ if self.is_pending(now) || is_doubted_expiry => slot,
             _ if self.is_expired => Duration::MAX,
             _ if self.accepted().is_some() || self.is_lost(now) => RETRY_MAX,
             _ if may_exist && !self.retries.is_absent => slot.max(age / AGE_TO_RETRY_MAX),
@@ -173,28 +155,30 @@ impl Inventory {
     pub fn attempted(&mut self, env: &Env, slot: u64, ending: Ending, replies: &Replies) {
         let now = env.now();
         self.learn_expiry(env, slot, ending, replies);
-        let was_sought = |entry: &Entry| entry.may_have_lost && entry.retries.fruitless > 0;
-        if ending == Ending::Found && self.entries.get(&slot).is_some_and(was_sought) {
-            self.await_rejected_again(now);
-        }
+        let is_doubted_expiry = self.doubted_expiry(now) == Some(slot);
         let Some(entry) = self.entries.get_mut(&slot) else { return };
         // Holders are sought only for what the chain has accepted, and can be had.
         let has_other_ways = entry.accepted().is_some() && entry.lacks_a_sound_line();
-        if ending != Ending::Interrupted {
-            entry.count_fruitless(ending, replies.gist());
+        let (had_met_silence, was_denied) =
+            (entry.retries.unanswered > 0, entry.retries.denials.are_enough());
+        match ending {
+            Ending::Interrupted => {}
+            Ending::Found => {
+                let retries = &mut entry.retries;
+                (retries.denials, retries.was_lost, retries.is_unheard) = Default::default();
+            }
+            _ => entry.count_denials(env, self.folder_since, ending, replies),
         }
         let retries = &mut entry.retries;
-        if ending == Ending::Unanswered && !retries.was_answered && !retries.was_cut_off {
-            self.unheard.insert(slot);
+        if retries.is_unheard {
+            self.unheard_from = Some(self.unheard_from.map_or(slot, |first| first.min(slot)));
         }
-        let needs_everybody = entry.is_band_a_blob && has_other_ways;
-        if ending == Ending::Found {
-            retries.answerers.clear();
-        } else if needs_everybody {
-            retries.answerers.extend(replies.answerers().chain([env.me().validator]));
-        }
-        let has_silent_keeper = needs_everybody
-            && entry.info.validators.numbers().iter().any(|peer| !retries.answerers.contains(peer));
+        let have_come = ending == Ending::Found && (entry.may_have_lost || retries.was_cut_off);
+        let are_peers_back =
+            had_met_silence && (have_come || !was_denied && retries.denials.are_enough());
+        let has_silent_keeper = entry.is_band_a_blob
+            && has_other_ways
+            && !retries.denials.are_from_all(&entry.info.validators);
         match ending {
             Ending::Interrupted => {}
             Ending::Found => (retries.is_absent, retries.misses) = (false, 0),
@@ -212,38 +196,10 @@ impl Inventory {
                 }
             }
         }
-        entry.due_at = now + entry.wait(now);
+        entry.due_at = now + entry.wait(now, is_doubted_expiry);
         entry.retries.attempts = entry.retries.attempts.saturating_add(1);
-    }
-
-    /// Waits once more for the rejected slots that were denied while some peers were silent. Lines that had been
-    /// sought in vain have just come, so their keeper may be back.
-    fn await_rejected_again(&mut self, now: Time) {
-        for entry in self.entries.values_mut().filter(|entry| entry.was_awaited_in_vain()) {
-            let retries = &mut entry.retries;
-            if !retries.is_absent && !retries.is_awaited_again {
-                (retries.is_awaited_again, retries.fruitless, retries.unanswered) = (true, 0, 0);
-                entry.retry_soon(now);
-            }
-        }
-    }
-
-    /// Takes `slot`, which peers lack, and all before it for expired if their `replies` show that. A new disk
-    /// has no other way to learn that the period was shorter. None is shorter than the default.
-    fn learn_expiry(&mut self, env: &Env, slot: u64, ending: Ending, replies: &Replies) {
-        if let Some(entry) = self.entries.get(&slot).filter(|entry| !entry.is_expired)
-            && entry.info.start + Timing::DEFAULT.custody() < env.now()
-            && match ending {
-                Ending::Found | Ending::Interrupted => false,
-                Ending::Unanswered => {
-                    replies.show_expiry_despite_silence(env, &entry.info.validators)
-                }
-                Ending::Absent | Ending::Unreadable => {
-                    replies.show_expiry(&entry.info.validators, env.network().colluders_max)
-                }
-            }
-        {
-            self.expired_until(entry.announced.deadline());
+        if are_peers_back {
+            self.peers_are_back(now, have_come);
         }
     }
 
@@ -253,22 +209,6 @@ impl Inventory {
         let earlier = self.entries.range_mut(..slot).rev().map(|(_, entry)| entry);
         let gap = earlier.take_while(|entry| !entry.holding(axis).may_have_any());
         gap.for_each(|entry| entry.retry_soon(now));
-    }
-
-    /// Notes that a peer has spoken of `slot`. If repairs of that or earlier slots have met only silence, the
-    /// node was cut off and is back. It then waits once more for all such slots, and this gives true.
-    pub fn heard_of(&mut self, now: Time, slot: u64) -> bool {
-        if self.unheard.first().is_none_or(|&first| slot < first) {
-            return false;
-        }
-        for slot in std::mem::take(&mut self.unheard) {
-            if let Some(entry) = self.entries.get_mut(&slot) {
-                let retries = &mut entry.retries;
-                (retries.was_cut_off, retries.fruitless, retries.unanswered) = (true, 0, 0);
-                (retries.attempts, entry.due_at) = (0, entry.due_at.min(now + RETRY));
-            }
-        }
-        true
     }
 
     /// Tries again for every slot.

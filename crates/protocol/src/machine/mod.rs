@@ -27,7 +27,8 @@ use strum::{EnumCount, VariantArray};
 
 pub(crate) use self::clock::SteadyClock;
 pub use self::disk::{
-    BlobLabel, Custody, DiskError, DiskReply, DiskRequest, DueVerdict, LanePiece, LogEnd, Tenure,
+    BlobLabel, Custody, DiskError, DiskReply, DiskRequest, DueVerdict, Lack, LanePiece, LogEnd,
+    Past, Tenure,
 };
 pub use self::event::{Backlog, Counters, Dropped, Event, EventKind, Publication};
 pub use self::screen::Screen;

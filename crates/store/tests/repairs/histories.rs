@@ -16,7 +16,7 @@ use rayon::prelude::*;
 
 use crate::net::{TestNet, identity};
 use crate::timings::TIMINGS;
-use crate::{network, set, timing};
+use crate::{READY, network, set, timing};
 
 /// The slots in which faults strike, and whose custody is judged.
 const SLOTS: u64 = 8;
@@ -111,9 +111,71 @@ fn play(seed: u64) -> Result<(), String> {
     ))
 }
 
+/// Disks are replaced by the manual, on a chain that rejects some blobs and leaves others undecided, while
+/// one node is away at times. No node may be ready without a blob that it once had and that can still be read.
+fn replace_disks(seed: u64) -> Result<(), String> {
+    let mut rng = ChaCha8Rng::seed_from_u64(seed);
+    let (slot_s, deadline_s) = *TIMINGS.choose(&mut rng).unwrap();
+    let mut net = network(0, timing(slot_s, deadline_s), [draw_set(&mut rng, 0)]);
+    let nodes: Vec<_> = (0..net.hosts.len()).filter(|&who| !net.hosts[who].is_down).collect();
+    for slot in 0..SLOTS {
+        net.lengths = vec![1000; if rng.random_bool(0.7) { SLOTS as usize } else { 0 }];
+        net.run_until((slot + 1) * slot_s - 1);
+    }
+    net.lengths = vec![1000; GRACE_S as usize];
+    let mut second = (SLOTS + 2) * slot_s;
+    net.run_until(second);
+    net.decisions.retain(|_| rng.random_bool(0.7));
+    net.decisions.iter_mut().filter(|_| rng.random()).for_each(|(_, accepted)| *accepted = None);
+    for _ in 0..2 {
+        let count = *[1, 2, nodes.len() / 2, nodes.len() - 1].choose(&mut rng).unwrap();
+        let chosen: Vec<_> = nodes.sample(&mut rng, count + 1).copied().collect();
+        let (away, replaced) = (chosen[0], &chosen[1..]);
+        let had = |&(who, slot): &(usize, u64)| net.holds(who, slot);
+        let duties = replaced.iter().flat_map(|&who| (0..SLOTS).map(move |slot| (who, slot)));
+        let mut duties: Vec<_> = duties.filter(had).collect();
+        replaced.iter().for_each(|&who| net.wipe(who));
+        duties.retain(|&(_, slot)| can_be_read(&net, &nodes, slot));
+        net.hosts[away].is_down = true;
+        let (back_at, end) = (second + rng.random_range(1..10 * slot_s), second + GRACE_S / 2);
+        while net.hosts[away].is_down || replaced.iter().any(|&who| net.hosts[who].backlog != READY)
+        {
+            second += 1;
+            net.run_until(second);
+            if second == back_at {
+                net.restart(away, 0);
+            }
+            let is_ready = |who: usize| net.hosts[who].backlog.pending == 0;
+            let (met, open) = duties.into_iter().partition::<Vec<_>, _>(|&(who, _)| is_ready(who));
+            if let Some((who, slot)) = met.into_iter().find(|&(who, slot)| !net.holds(who, slot)) {
+                return Err(format!(
+                    "of {} nodes, {who} is ready without slot {slot}",
+                    nodes.len()
+                ));
+            }
+            duties = open;
+            if second > back_at && duties.is_empty() {
+                break;
+            } else if second == end {
+                return Err(format!("these nodes still wait for these slots: {duties:?}"));
+            }
+        }
+    }
+    Ok(())
+}
+
 #[test]
 fn whatever_can_be_read_is_repaired_and_never_called_lost() {
-    let seeds = std::env::var("SEEDS").unwrap_or("0..60".into());
+    play_all(play, "0..60");
+}
+
+#[test]
+fn new_disks_are_ready_only_with_every_blob_that_can_be_read() {
+    play_all(replace_disks, "0..20");
+}
+
+fn play_all(play: fn(u64) -> Result<(), String>, usual_seeds: &str) {
+    let seeds = std::env::var("SEEDS").unwrap_or(usual_seeds.into());
     let (first, end) = seeds.split_once("..").unwrap();
     let seeds = first.parse::<u64>().unwrap()..end.parse().unwrap();
     let complaint = |seed| play(seed).err().map(|complaint| format!("{seed}: {complaint}"));

@@ -83,6 +83,17 @@ fn a_longer_period_owes_nothing_that_had_expired() {
 }
 
 #[test]
+fn a_longer_period_does_not_wait_for_peers_that_never_heard_of_the_expired_slots() {
+    let mut net = lengthened();
+    net.tamper = Box::new(|_, _, bytes| {
+        let slot = message(&bytes).and_then(|message| message.slot());
+        slot.is_none_or(|slot| slot >= 40).then_some(bytes)
+    });
+    net.run_until(6130);
+    assert_eq!(net.hosts[0].backlog, READY);
+}
+
+#[test]
 fn a_longer_period_owes_what_had_not_expired_for_longer() {
     let mut net = lengthened();
     (1..5).for_each(|who| net.restart(who, 0));
@@ -110,7 +121,6 @@ fn a_new_disk_owes_nothing_that_had_expired_before_the_period_grew() {
 }
 
 #[test]
-#[ignore = "known bug custody-70: expired slots count as lost"]
 fn several_new_disks_owe_nothing_that_had_expired_before_the_period_grew() {
     let mut net = lengthened();
     (3..5).for_each(|who| net.restart(who, 0));
@@ -140,7 +150,6 @@ fn a_new_disk_does_not_wait_for_the_expired_slots_of_a_leaver() {
 }
 
 #[test]
-#[ignore = "known bug custody-81: it waits for expired slots"]
 fn a_new_disk_does_not_wait_for_expired_slots_after_half_have_left() {
     gets_ready_without_leavers(2);
 }

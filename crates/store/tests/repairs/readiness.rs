@@ -6,7 +6,7 @@ use larkspur_store::Folder;
 use larkspur_wire::Timing;
 
 use crate::net::TestNet;
-use crate::{READY, network, set, timing};
+use crate::{READY, message, network, set, timing};
 
 /// Runs through `seconds` until node `who` is ready, and gives that second.
 fn until_ready(net: &mut TestNet, who: usize, mut seconds: Range<u64>) -> u64 {
@@ -56,7 +56,6 @@ fn two_new_disks_wait_for_the_rejected_blobs_of_a_paused_keeper() {
 }
 
 #[test]
-#[ignore = "known bug custody-80: it is ready without rejected slots"]
 fn two_new_disks_wait_for_a_stopped_keeper_of_only_rejected_blobs() {
     let mut net = network(60, Timing::DEFAULT, [set(0, 0..3)]);
     net.run_until(66);
@@ -66,6 +65,64 @@ fn two_new_disks_wait_for_a_stopped_keeper_of_only_rejected_blobs() {
     net.run_until(311);
     assert_eq!(lacking(&net, 0, 0..5), []);
     assert_ne!(net.hosts[1].backlog, READY, "it is ready without rejected slots");
+}
+
+#[test]
+fn five_new_disks_wait_for_one_stopped_keeper_through_a_restart() {
+    let mut net = network(60, Timing::DEFAULT, [set(0, 0..6)]);
+    net.run_until(66);
+    net.decisions.iter_mut().for_each(|(_, accepted)| *accepted = None);
+    net.hosts[0].is_down = true;
+    (1..6).for_each(|who| net.wipe(who));
+    net.run_until(191);
+    (1..6).for_each(|who| net.restart(who, 0));
+    net.run_until(311);
+    for host in &net.hosts[1..6] {
+        assert!(host.backlog.pending >= 5, "{:?}", host.backlog);
+    }
+    net.restart(0, 0);
+    until_ready(&mut net, 1, 312..400);
+    assert_eq!(lacking(&net, 1, 0..5), []);
+}
+
+#[test]
+fn silence_ends_no_wait_for_a_rejected_blob() {
+    for size in [3, 64] {
+        let mut net = network(40, Timing::DEFAULT, [set(0, 0..size)]);
+        net.run_until(23);
+        net.decisions[0].1 = None;
+        net.tamper = Box::new(|_, _, bytes| {
+            (message(&bytes).and_then(|message| message.slot()) != Some(0)).then_some(bytes)
+        });
+        net.wipe(0);
+        net.run_until(191);
+        net.tamper = Box::new(|_, _, bytes| Some(bytes));
+        until_ready(&mut net, 0, 191..250);
+        assert!(net.holds(0, 0), "among {size}");
+    }
+}
+
+#[test]
+fn most_validators_get_ready_after_all_had_stopped() {
+    for size in [3, 4, 40] {
+        let mut net = network(2, Timing::DEFAULT, [set(0, 0..size)]);
+        net.run_until(35);
+        (0..size).for_each(|who| net.hosts[who].is_down = true);
+        net.run_until(155);
+        (size / 3..size).for_each(|who| net.restart(who, 0));
+        until_ready(&mut net, size - 1, 156..204);
+    }
+}
+
+#[test]
+fn decisions_on_slots_that_were_never_announced_change_no_file() {
+    let mut net = network(6, Timing::DEFAULT, [set(0, 0..3)]);
+    net.without_client = 0..1;
+    net.run_until(0);
+    let names = net.hosts[0].folder.list().unwrap();
+    net.run_until(120);
+    assert!(net.decisions[..6].iter().all(|(_, accepted)| accepted.is_some()));
+    assert_eq!(net.hosts[0].folder.list().unwrap(), names);
 }
 
 #[test]
@@ -105,7 +162,6 @@ fn a_node_that_was_cut_off_waits_for_undecided_slots() {
 }
 
 #[test]
-#[ignore = "known bug custody-74: it is ready without undecided slots"]
 fn nodes_that_were_cut_off_together_wait_for_undecided_slots() {
     let mut net = network(60, Timing::DEFAULT, [set(0, 0..4)]);
     net.decides = false;
@@ -116,6 +172,21 @@ fn nodes_that_were_cut_off_together_wait_for_undecided_slots() {
     net.tamper = Box::new(|_, _, bytes| Some(bytes));
     until_ready(&mut net, 0, 144..200);
     assert_eq!(lacking(&net, 0, 2..12), [], "it is ready without undecided slots");
+}
+
+#[test]
+fn nodes_that_were_cut_off_together_wait_for_rejected_slots_through_a_restart() {
+    let mut net = network(60, Timing::DEFAULT, [set(0, 0..4)]);
+    net.decides = false;
+    net.run_until(23);
+    net.tamper = Box::new(|from, to, bytes| ((from < 2) == (to < 2)).then_some(bytes));
+    net.run_until(12 * 12 - 1);
+    net.decisions = (0..12).map(|slot| (slot, None)).collect();
+    net.restart(0, 0);
+    net.run_until(12 * 14 - 1);
+    net.tamper = Box::new(|_, _, bytes| Some(bytes));
+    until_ready(&mut net, 0, 167..230);
+    assert_eq!(lacking(&net, 0, 2..12), []);
 }
 
 #[test]
@@ -167,7 +238,6 @@ fn ready_on_an_old_folder(rejected: Range<usize>) -> TestNet {
 }
 
 #[test]
-#[ignore = "known bug custody-77: it is ready without rejected slots"]
 fn a_folder_from_before_the_period_grew_waits_for_rejected_slots() {
     let net = ready_on_an_old_folder(10..60);
     assert_eq!(lacking(&net, 1, 10..60), []);
@@ -182,6 +252,28 @@ fn a_folder_from_before_the_period_grew_waits_for_what_its_peers_keep() {
     for &(slot, _) in accepted {
         assert!(net.holds(0, slot), "it lacks slot {slot}");
     }
+}
+
+#[test]
+fn old_folders_that_agree_on_an_expiry_ask_again_when_a_keeper_is_back() {
+    let mut net = network(150, timing(60, 4), [set(0, 0..4)]);
+    net.run_until(130);
+    let copies = [1, 2].map(|who| (who, net.hosts[who].folder.snapshot(0)));
+    net.chain.network.timing = Timing::new(60_000, 4000, None, 10_800).unwrap();
+    (0..4).for_each(|who| net.restart(who, 0));
+    net.run_until(60 * 90 + 10);
+    net.tamper = Box::new(|from, to, bytes| (from != 0 && to != 0).then_some(bytes));
+    for (who, copy) in copies {
+        copy.create("period-3660-0").unwrap();
+        copy.sync().unwrap();
+        net.hosts[who].folder = copy;
+        net.restart(who, 0);
+    }
+    net.wipe(3);
+    net.run_until(60 * 110 - 1);
+    net.tamper = Box::new(|_, _, bytes| Some(bytes));
+    until_ready(&mut net, 3, 6600..7200);
+    assert_eq!(lacking(&net, 3, 5..90), lacking(&net, 0, 5..90));
 }
 
 #[test]
@@ -213,7 +305,6 @@ fn one_silent_keeper_of_a_small_network_keeps_a_slot_from_counting_as_lost() {
 }
 
 #[test]
-#[ignore = "known bug custody-82: it waits for slots that it knew to be lost"]
 fn a_restart_after_a_counted_loss_gets_ready_beside_a_stopped_peer() {
     let mut net = network(90, Timing::DEFAULT, [set(0, 0..8)]);
     net.run_until(59);

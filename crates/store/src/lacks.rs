@@ -1,0 +1,51 @@
+//! What a folder remembers of slots whose lines it lacks, so that a restart neither ends a wait for them nor
+//! begins one anew. It is all in the names of empty files.
+//!
+//! - `since-TIME` says when the folder was new. One without it is taken to be older than every slot.
+//! - An empty file of columns says that the slot needs no wait.
+//! - `SLOT.lost` says that all who might have had the slot have denied it.
+//!
+//! Nothing is synced here. The next slot does that, and until then a power cut only undoes the note.
+
+use std::io;
+
+use larkspur_grid::Axis;
+use larkspur_protocol::{DiskError, Lack, Past};
+use larkspur_wire::Time;
+
+use crate::Folder;
+use crate::drafts::{band_name, file_name, parse_name};
+
+const SINCE: &str = "since-";
+/// The kind of the file that marks a slot as lost.
+pub(crate) const LOST: &str = "lost";
+
+/// Reads the notes. A folder that has no slot's file yet is noted as new at `now`.
+pub(crate) fn recall(folder: &dyn Folder, now: Time) -> Result<Past, DiskError> {
+    let names = folder.list()?;
+    let files = || names.iter().filter_map(|name| parse_name(name));
+    let noted = names.iter().filter_map(|name| name.strip_prefix(SINCE)?.parse().ok()).max();
+    let since = match noted {
+        Some(since) => Time(since),
+        None if files().next().is_some() => Time::ZERO,
+        None => {
+            if let Err(error) = folder.create(&format!("{SINCE}{}", now.0)) {
+                tracing::warn!("`data_dir` cannot be marked as new: {error}");
+            }
+            now
+        }
+    };
+    let lost = files().filter(|&(_, kind)| kind == LOST).map(|(slot, _)| slot).collect();
+    Ok(Past { since, lost })
+}
+
+/// Notes a slot's `lack`, and leaves any lines that are there.
+pub(crate) fn note(folder: &dyn Folder, slot: u64, lack: Lack) -> io::Result<()> {
+    let columns = band_name(slot, Axis::Column);
+    match lack {
+        Lack::Unanswered if folder.length(&columns)? == 0 => folder.remove(&columns),
+        Lack::Unanswered => Ok(()),
+        Lack::Denied => folder.create(&columns).map(drop),
+        Lack::Lost => folder.create(&file_name(slot, LOST)).map(drop),
+    }
+}
