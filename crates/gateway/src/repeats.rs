@@ -202,7 +202,7 @@ impl Gateway {
     /// Returns if the custody of `slot` ends. For a put whose client waits, it also returns once that
     /// slot alone has been unreadable for a whole timeout, since a second copy is then better than none.
     async fn is_given_up(&self, slot: u64, id: PutId, is_queued: bool) {
-        while !self.keeper.has_expired(slot) {
+        while !self.keeper.is_past_confirming(slot) {
             sleep(self.network.timing.slot()).await;
             let is_passed = self.keeper.head().is_some_and(|(head, ..)| head > slot);
             let is_own_fault = self.ledger.archive.has_failed_lately()

@@ -137,6 +137,12 @@ impl Keeper {
         was_own
     }
 
+    /// Whether it is too late to wait for [`Self::confirm`] on `slot`: its hour is over, by the client's
+    /// decisions or by the ledger's records. The records get there first, by a slot or by as much as the client lags.
+    pub(crate) fn is_past_confirming(&self, slot: u64) -> bool {
+        self.has_expired(slot) || self.ledger.catalogue.borrow().is_crowded_out(slot)
+    }
+
     /// Waits for the recent record that settles `slot`.
     async fn settled(&self, slot: u64) -> Arc<Record> {
         let mut catalogue = self.ledger.catalogue.subscribe();

@@ -279,3 +279,41 @@ async fn a_put_that_fails_and_is_not_published_is_free() {
     assert!(!world.chain.truth().published.contains_key(&payload.digest), "set-up");
     assert_eq!(key.quota.as_ref().unwrap().check(900), Ok(()));
 }
+
+/// A chain whose slots start a little over a slot apart, as on a real clock.
+fn drifting_world() -> World {
+    let (chain, mut _task) = (Chain::new(None), JoinSet::new());
+    let world = chain.clone();
+    _task.spawn(async move {
+        loop {
+            world.announce(0);
+            sleep(NOTICE).await;
+            world.decide(Some(world.take_offers()));
+            sleep(SLOT - NOTICE + SECOND / 1000).await;
+        }
+    });
+    World { chain, extras: Arc::default(), _task }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_offer_from_before_an_hours_outage_stalls_no_line() {
+    for (is_control, outage) in [(true, RETENTION / 2), (false, OVER_AN_HOUR + SLOT / 2)] {
+        let (world, shelf) = (drifting_world(), Shelf::with_data_dir());
+        let (running, later) = (world.start(&shelf, USUAL), Payload::new("later".into()));
+        running.queue(&batch()).await;
+        sleep(SECOND).await;
+        drop(running);
+        world.chain.restart_builder();
+        assert_eq!(shelf.files_in("offers").await.len(), 1, "set-up: it was offered");
+        sleep(outage).await;
+        let running = world.start(&shelf, USUAL);
+        running.queue(&later).await;
+        sleep(10 * SLOT).await;
+        for payload in [batch(), later] {
+            let status = running.status(&payload).await;
+            let is_published = matches!(status, Some(crate::PutStatus::Published(_)));
+            demand(is_control, is_published, format!("{status:?}"));
+            assert_eq!(world.chain.truth().published[&payload.digest], 1);
+        }
+    }
+}
