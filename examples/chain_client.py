@@ -212,6 +212,9 @@ class Chain:
     def history(self, slot: str | None) -> dict[str, object]:
         """The old decision on `slot` and some before it, for a gateway that fills its ledger from sources."""
         decisions: list[object] = []
+        if slot is not None and slot not in self.decisions:
+            # A false record may name a number that the chain skipped. The next decision settles that.
+            slot = min((later for later in list(self.decisions) if int(later) > int(slot)), key=int, default=None)
         while slot is not None and len(decisions) < HISTORY_SLOTS:
             decisions.append(self.decisions[slot])
             slot = self.decisions[slot]["previous"]

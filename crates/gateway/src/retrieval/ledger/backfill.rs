@@ -7,7 +7,7 @@
 //! A *round* goes through the gaps from the newest slot back, and asks for each decision once. So a
 //! table that no source has holds up no other, and is tried again in the next round.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -39,6 +39,8 @@ pub(super) struct Round {
     waiting: VecDeque<Arc<Decision>>,
     /// The slots whose record or decision a check has missed since the client last gave it.
     lost: RangeInclusiveSet<u64>,
+    /// For the number of each old dispute, the slot whose decision settles it.
+    disputed: BTreeMap<u64, u64>,
 }
 
 impl Ledger {
@@ -55,14 +57,33 @@ impl Ledger {
     }
 
     fn wanted_up_to(&self, last: u64) -> RangeInclusiveSet<u64> {
-        let mut wanted = self.round.borrow().lost.clone();
+        let (mut wanted, mut disputed) = {
+            let round = self.round.borrow();
+            (round.lost.clone(), round.disputed.clone())
+        };
+        disputed.retain(|number, _| self.catalogue.borrow().disputed.contains_key(number));
         // Only the client can end a dispute, and it does not repeat an old decision unasked.
-        wanted.extend(self.catalogue.borrow().disputed.keys().map(|&slot| slot..=slot));
+        wanted.extend(disputed.into_values().map(|slot| slot..=slot));
         wanted.remove(last + 1..=u64::MAX);
         if !self.sources.is_empty() {
             wanted.extend(self.catalogue.borrow().gaps(None, last));
         }
         wanted
+    }
+
+    /// Has the client asked for the decisions that would end the old disputes. A dispute has the number
+    /// of a refused decision, which the chain may have skipped, so the ledger says which slot settles it.
+    pub(super) async fn want_disputed(&self) {
+        let Some(expired) = self.expired() else { return };
+        let numbers =
+            Vec::from_iter(self.catalogue.borrow().disputed.range(..=expired).map(|it| *it.0));
+        for number in numbers {
+            let is_wanted = self.round.borrow().disputed.contains_key(&number);
+            if !is_wanted && let Ok(record) = self.archived(number, true).await {
+                let slot = record.map_or(number, |record| record.slot());
+                self.round.send_modify(|round| _ = round.disputed.insert(number, slot));
+            }
+        }
     }
 
     /// Has the client asked for the decision on an old `slot`, whose record or decision is lost.

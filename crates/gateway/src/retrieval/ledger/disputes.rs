@@ -97,11 +97,12 @@ impl Ledger {
         timeout(ARCHIVE_PATIENCE, Box::pin(self.archive_disputes())).await == Ok(Ok(()))
     }
 
-    /// Writes that copy in each slot in which there is a dispute, until it is dropped.
+    /// Writes that copy in each slot in which there is a dispute, and asks about old ones, until it is dropped.
     pub(in crate::retrieval) async fn watch_disputes(&self) {
         loop {
             // A store that fails says so itself.
             _ = self.archive_disputes().await;
+            self.want_disputed().await;
             sleep(self.timing().slot()).await;
         }
     }

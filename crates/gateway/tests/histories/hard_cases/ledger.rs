@@ -378,3 +378,27 @@ async fn a_true_decision_is_taken_after_a_false_one() {
         demand(is_control, is_taken, "the true decision is refused");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_old_dispute_on_a_skipped_number_asks_for_a_real_slot() {
+    let (chain, shelf) = (Chain::new(None), Shelf::new());
+    for skipped in [0, 2] {
+        chain.announce(skipped);
+        sleep(NOTICE).await;
+        chain.decide(None);
+        sleep(SLOT - NOTICE).await;
+    }
+    let truth = Decision::clone(&chain.truth().decisions[1].0);
+    let info = Arc::new(larkspur_wire::SlotInfo { slot: 2, ..(*truth.info).clone() });
+    let world = World::resume(chain, Arc::default());
+    let (running, unknown) = (world.start(&shelf, USUAL), Commitment::Keccak(NEVER_PUT));
+    sleep(OVER_AN_HOUR).await;
+    assert!(!tell(&running.gateway, &Arc::new(Decision { info, ..truth.clone() })).await);
+    drop(running);
+    let running = world.start(&shelf, USUAL);
+    assert_eq!(running.insist(&unknown).await, Err(GetRefusal::Disputed(3)));
+    assert_eq!(running.gateway.ledger.wanted_history(), Some(3));
+    running.gateway.ledger.take_history(vec![truth]).await;
+    assert_eq!(running.insist(&unknown).await, Err(GetRefusal::Unknown));
+    assert_eq!(running.gateway.ledger.wanted_history(), None);
+}
