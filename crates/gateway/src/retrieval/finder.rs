@@ -63,7 +63,7 @@ const READ_BYTES_MIN: usize = 1 << 20;
 /// Volumes of the index that all gets together search at once. Anybody can ask for a digest that
 /// takes a read for each, and those must not crowd out the archive's other reads.
 const VOLUMES_AT_ONCE: u32 = 16;
-/// How long a get may search, however many places it has to try.
+/// How long a get may search, however many places it has to try. Long slots add to it.
 const PATIENCE: Duration = Duration::from_secs(60);
 /// For how many slots a get waits for the ledger to grow: for the next slot to start, and to be decided.
 const LEDGER_WAIT_SLOTS: u32 = 2;
@@ -169,8 +169,10 @@ impl Finder {
             (is_paced, Horizon::new(&self.ledger.state, &self.clock, time_min))
         };
         let (mut is_paced, mut horizon) = begin();
+        // The search's own wait for the ledger must end first, or finality is never waited for.
+        let patience = PATIENCE.max((LEDGER_WAIT_SLOTS + 1) * self.ledger.timing().slot());
         let outcome = loop {
-            let outcome = timeout(PATIENCE, self.look(&query, &mut horizon)).await;
+            let outcome = timeout(patience, self.look(&query, &mut horizon)).await;
             match outcome.unwrap_or(Err(GetRefusal::Unread)) {
                 Err(GetRefusal::Behind) if self.waits_for_finality(&query, &mut horizon).await => {}
                 // The last run's pace is read just before its disputes, and may put the horizon off.

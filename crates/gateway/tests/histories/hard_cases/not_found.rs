@@ -1,5 +1,8 @@
 //! When a 404 comes, and when it must not: late chains, late clients, and other hosts' reports.
 
+use larkspur_wire::{Network, Timing};
+
+use super::super::process::Process;
 use super::*;
 
 const NONE: Duration = Duration::ZERO;
@@ -303,5 +306,30 @@ async fn one_host_that_is_far_ahead_stops_no_404() {
         let running = world.start(&Shelf::new(), Setup { reporters: Some(hosts), ..USUAL });
         let answer = running.insist(&Commitment::Keccak(NEVER_PUT)).await;
         demand(is_control, answer == Err(GetRefusal::Unknown), "one host stops every 404");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn long_slots_that_are_decided_late_have_404s() {
+    for (is_control, slot_ms) in [(true, 28_000), (false, 32_000), (false, 60_000)] {
+        let timing = Timing::new(slot_ms, 4000, Some(8000), RETENTION.as_secs()).unwrap();
+        let chain = Chain::of(Network { timing, ..NETWORK }, None);
+        let rng = || StdRng::seed_from_u64(0);
+        let mut process = Process::start(&chain, Disk::new(rng(), None), false, rng());
+        process.faults().lag_s = [0, 100];
+        process.tasks.spawn(async move {
+            loop {
+                chain.announce(0);
+                sleep(timing.notice()).await;
+                chain.decide(None);
+                sleep(timing.slot() - timing.notice()).await;
+            }
+        });
+        sleep(10 * timing.slot()).await;
+        for _ in 0..6 {
+            let answer = process.gateway.finder.get(&Commitment::Keccak(NEVER_PUT)).await;
+            demand(is_control, answer == Err(GetRefusal::Unknown), format!("{answer:?}"));
+            sleep(7 * SECOND).await;
+        }
     }
 }
