@@ -52,12 +52,11 @@ These are suspicions from reading, or things seen once. None has a test that fai
 - Repeated requests for a blob that comes only in part may make later slots "unconfirmed" beside `confirm = "always"` ([custody-49](custody-49.md)).
 - `confirm = "always"` seems to skip a slot that had begun before a restart.
 - A tester's 256 processes gave no `handover` event in six minutes, on overloaded cores, though the blob was handed on. The event has been seen only in virtual time.
-- Neither a node nor `doctor` warns of a stock kernel's small socket buffers. The ground `silence` has not been tried with those.
+- The ground `silence` has not been tried with a stock kernel's small socket buffers.
 - A handshake that is sent blind, with a valid record, costs a signature check that discovery's meter may not count.
 - A proxy that passes `/v1/peers` but not `/v1/node` should stop a gateway's 404s since [clock-10](clock-10.md).
 - Both twins might exit if registrars show a stale claim, and then a fresh one after a gap.
 - `gateway_payload_bytes_total` counts each answered put, also a repeat that costs no quota (by reading). The manual now says so. No metric shows what a quota was charged.
 - Node's `fetch` probably gives up after 300 s, before the TypeScript client's own limit.
-- A node that was never in a set said 200 while a `get` through it failed.
 - The builder's `view_share` counts validators, and not their stake.
 - `tests/at-home` failed once in four runs, where `doctor` must fail behind a closed NAT. The cause is unknown.

@@ -38,6 +38,22 @@ impl Schedule {
             && self.silent_from.is_none_or(|silent_from| Instant::now() < silent_from)
     }
 
+    /// The time between slots on a chain that keeps them further apart than it must, as it does while
+    /// its timing is changed. One long gap is only an outage, so this is the shorter of the last two.
+    pub fn pace(&self) -> Duration {
+        let starts = Vec::from_iter(self.slots.values().rev().take(3).map(|info| info.start));
+        let [last, second, third] = starts[..] else { return self.timing.slot() };
+        last.since(second).min(second.since(third)).clamp(self.timing.slot(), Timing::SLOT_MAX)
+    }
+
+    /// Whether a slot that is due at that pace has not been announced by `now`. This is for health
+    /// only: an answer that needs every slot must go by [`Self::is_current`].
+    pub fn is_silent(&self, now: Time) -> bool {
+        let slack = self.pace() - self.timing.slot();
+        self.next_start_min.is_none_or(|next_start_min| now >= next_start_min + slack)
+            || self.silent_from.is_some_and(|silent_from| silent_from.elapsed() > slack)
+    }
+
     /// Whether this machine's clock seems to be so far behind the chain's that verdicts are late.
     pub fn is_clock_behind(&self) -> bool {
         self.early_announcements >= 2

@@ -22,7 +22,7 @@ use super::refusal::PutRefusal;
 
 /// After so many slots without a confirmation, besides the time that the chain takes to decide, a queue
 /// counts as stuck. It covers one failed slot.
-const STUCK_SLOTS: u32 = 3;
+pub(crate) const STUCK_SLOTS: u32 = 3;
 
 /// One in so many bytes of a blob is kept for short puts, which fit beside the large ones that wait.
 const RESERVE_ONE_IN: usize = 8;
@@ -130,12 +130,12 @@ impl Admission {
         *self.progress.lock() = (Instant::now(), false);
     }
 
-    /// Runs `put`, and notes whether it is confirmed or waits in vain, on a chain that takes
-    /// `finality` to decide. A client that hangs up early has shown nothing about the network.
+    /// Runs `put`, and notes whether it is confirmed or waits in vain, which it does from
+    /// `stuck_after` on. A client that hangs up early has shown nothing about the network.
     pub async fn watch<T>(
         &self,
         put: impl Future<Output = Result<T, PutRefusal>>,
-        finality: impl Fn() -> Duration,
+        stuck_after: impl Fn() -> Duration,
     ) -> Result<T, PutRefusal> {
         let (began, mut put) = (Instant::now(), std::pin::pin!(put));
         let mut pause = STUCK_SLOTS * self.slot;
@@ -151,7 +151,7 @@ impl Admission {
                 () = sleep(pause) => pause = self.slot / 12,
             }
             let (served_at, is_stuck) = &mut *self.progress.lock();
-            *is_stuck |= began.max(*served_at).elapsed() > STUCK_SLOTS * self.slot + finality();
+            *is_stuck |= began.max(*served_at).elapsed() > stuck_after();
         }
     }
 }

@@ -68,7 +68,7 @@ impl Gateway {
         payload: &Payload,
     ) -> Result<Place, PutRefusal> {
         let (Terms { party, ticket, .. }, id) = (terms, payload.id());
-        let slot_wait = 2 * self.network.timing.slot();
+        let slot_wait = 2 * self.pace();
         let is_told = self.state.wait_for(|snapshot| {
             (!snapshot.schedule.slots.is_empty() || snapshot.decisions.latest().is_some())
                 .then_some(())

@@ -10,7 +10,7 @@ use larkspur_rollup::namespace::PutId;
 use larkspur_wire::Time;
 use tokio::time::{Instant, timeout, timeout_at};
 
-use super::admission::Client;
+use super::admission::{Client, STUCK_SLOTS};
 use super::gateway::Gateway;
 use super::order::InLine;
 use super::publish::Terms;
@@ -95,7 +95,7 @@ impl Gateway {
             Ok(place)
         });
         let in_time = async { timeout_at(give_up, publish).await.unwrap_or(Err(PutRefusal::Late)) };
-        let outcome = self.admission.watch(in_time, || self.finality()).await;
+        let outcome = self.admission.watch(in_time, || self.stuck_after()).await;
         drop(publisher);
         if let Ok(place) = &outcome {
             self.note_if_large(pseudonym, place);
@@ -165,6 +165,16 @@ impl Gateway {
             last_large.retain(|_, last| start.since(*last) < self.network.timing.custody());
             last_large.entry(client).and_modify(|last| *last = start.max(*last)).or_insert(start);
         }
+    }
+
+    /// The time between the chain's slots.
+    pub(crate) fn pace(&self) -> Duration {
+        self.state.read(|snapshot| snapshot.schedule.pace())
+    }
+
+    /// After how long without a confirmation the waiting puts count as stuck.
+    pub(crate) fn stuck_after(&self) -> Duration {
+        STUCK_SLOTS * self.pace() + self.finality()
     }
 
     /// How long the chain has lately taken to decide a slot.

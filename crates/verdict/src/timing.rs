@@ -43,6 +43,9 @@ impl Timing {
     pub const DEFAULT: Self =
         Self { slot_ms: 12_000, deadline_ms: 4000, notice_ms: 8000, custody_s: 3600 };
 
+    /// The longest slot that a chain can have.
+    pub const SLOT_MAX: Duration = Duration::from_millis(SLOT_MS_MAX);
+
     /// The timing with these parameters. With no `notice_ms`, a slot is announced at the deadline of the
     /// slot before it.
     ///

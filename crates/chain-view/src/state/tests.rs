@@ -90,6 +90,21 @@ async fn a_host_whose_next_announcement_is_overdue_makes_no_report() {
 }
 
 #[test]
+fn a_chain_is_silent_only_when_it_falls_behind_its_own_pace() {
+    for (gaps, slots_to_silence) in [([1, 1], 1), ([1, 3], 1), ([4, 3], 3), ([90, 90], 5)] {
+        let (mut state, mut start) = (NodeState::default(), Time(0) + RETENTION);
+        for (number, gap) in (0..).zip([0, gaps[0], gaps[1]]) {
+            start = start + SLOT * gap;
+            state.input(start - NOTICE, &Input::Slot(slot(number, start).into()));
+        }
+        let due = start + SLOT * slots_to_silence;
+        let silent = [due - NOTICE, due].map(|now| state.read(|it| it.schedule.is_silent(now)));
+        assert_eq!(silent, [false, true], "{gaps:?}");
+        assert!(!state.read(|it| it.schedule.is_current(start + SLOT)));
+    }
+}
+
+#[test]
 fn a_builder_says_that_it_skips_its_own_slots_that_were_announced_before_it_joined() {
     let (mut state, start) = (NodeState::default(), Time(0) + SLOT);
     let slots = [slot(1, start), slot(2, start + SLOT)].map(Arc::new);

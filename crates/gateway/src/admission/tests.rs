@@ -73,11 +73,11 @@ async fn a_queue_that_is_stuck_takes_one_put_of_each_client_until_one_is_served(
     let admission = admission();
     let check = |key| admission.admit(&client(key), 1).map(drop);
     let first = admission.admit(&client(1), 1).unwrap();
-    _ = timeout(admission.patience, admission.watch::<()>(pending(), Duration::default)).await;
+    _ = timeout(admission.patience, admission.watch::<()>(pending(), || STUCK_SLOTS * SLOT)).await;
     assert_eq!(check(1), Err(PutRefusal::Stuck));
     drop(first);
     let _probe = admission.admit(&client(2), 1).unwrap();
     assert_eq!((check(2), check(3)), (Err(PutRefusal::Stuck), Ok(())));
-    admission.watch(ready(Ok(())), Duration::default).await.unwrap();
+    admission.watch(ready(Ok(())), || STUCK_SLOTS * SLOT).await.unwrap();
     assert_eq!(check(2), Ok(()));
 }

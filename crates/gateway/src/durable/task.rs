@@ -246,7 +246,7 @@ impl Gateway {
         };
         let published = tokio::select! {
             biased;
-            published = self.admission.watch(publish, || self.finality()) => published.ok(),
+            published = self.admission.watch(publish, || self.stuck_after()) => published.ok(),
             () = time_is_up => None,
         };
         let published = match published {

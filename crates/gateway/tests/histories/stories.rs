@@ -4,11 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::BufMut;
+use futures_util::future::join_all;
 use larkspur_grid::{Layout, Side};
 use larkspur_http::Party;
 use larkspur_rollup::bundle::{Digest, Payload};
 use larkspur_rollup::commitment::Commitment;
-use larkspur_wire::{HeaderId, NOTICE, SLOT, Time};
+use larkspur_wire::{HeaderId, NOTICE, Network, SLOT, Time, Timing};
 use object_store::memory::InMemory;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -17,12 +18,12 @@ use tokio::time::{sleep, timeout};
 use super::chain::{Chain, NETWORK};
 use super::disk::{Condition, Disk};
 use super::process::Process;
-use crate::Client;
 use crate::retrieval::archive::Archive;
 use crate::retrieval::catalogue::Catalogue;
 use crate::retrieval::finder::GetRefusal;
 use crate::retrieval::index::{VOLUME_SLOTS, Volume};
 use crate::retrieval::record::{Listing, Record};
+use crate::{Client, PutRefusal};
 
 fn rng() -> StdRng {
     StdRng::seed_from_u64(0)
@@ -109,6 +110,34 @@ async fn a_decision_that_comes_just_before_the_next_slot_does_not_publish_a_payl
         };
         let (place, ()) = tokio::join!(process.gateway.put(&client, &payload), run_chain);
         assert_eq!((place.map(|it| it.slot), chain.take_offers()), (Ok(1), Vec::new()));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn puts_go_on_while_the_chain_has_yet_to_shorten_its_slots() {
+    let timing = Timing::new(3000, 1000, None, 3600).unwrap();
+    let chain = Chain::of(Network { timing, ..NETWORK }, None);
+    let process = Process::start(&chain, Disk::new(rng(), None), false, rng());
+    let client = Client { party: Party::Key([0; 32]), name: String::new(), quota: None };
+    let run_chain = async {
+        loop {
+            chain.announce(0);
+            sleep(timing.notice()).await;
+            let payloads = chain.take_offers();
+            sleep(timing.deadline()).await;
+            chain.decide(Some(payloads));
+            sleep(SLOT - timing.notice() - timing.deadline()).await;
+        }
+    };
+    let put = async |second: u32| {
+        sleep(4 * SLOT + Duration::from_secs(second.into())).await;
+        let payload = Payload::new(format!("batch {second}").into());
+        process.gateway.put(&client, &payload).await?;
+        Ok((chain.truth().published[&payload.digest], process.gateway.hindrance()))
+    };
+    tokio::select! {
+        () = run_chain => {}
+        puts = join_all((0..60).map(put)) => assert_eq!(puts, [Ok::<_, PutRefusal>((1, None)); 60]),
     }
 }
 
