@@ -256,12 +256,12 @@ fn a_folder_from_before_the_period_grew_waits_for_what_its_peers_keep() {
 
 #[test]
 fn old_folders_that_agree_on_an_expiry_ask_again_when_a_keeper_is_back() {
-    let mut net = network(150, timing(60, 4), [set(0, 0..4)]);
+    let mut net = network(200, timing(60, 4), [set(0, 0..4)]);
     net.run_until(130);
     let copies = [1, 2].map(|who| (who, net.hosts[who].folder.snapshot(0)));
     net.chain.network.timing = Timing::new(60_000, 4000, None, 10_800).unwrap();
     (0..4).for_each(|who| net.restart(who, 0));
-    net.run_until(60 * 90 + 10);
+    net.run_until(60 * 165 + 10);
     net.tamper = Box::new(|from, to, bytes| (from != 0 && to != 0).then_some(bytes));
     for (who, copy) in copies {
         copy.create("period-3660-0").unwrap();
@@ -270,10 +270,10 @@ fn old_folders_that_agree_on_an_expiry_ask_again_when_a_keeper_is_back() {
         net.restart(who, 0);
     }
     net.wipe(3);
-    net.run_until(60 * 110 - 1);
+    net.run_until(60 * 175 - 1);
     net.tamper = Box::new(|_, _, bytes| Some(bytes));
-    until_ready(&mut net, 3, 6600..7200);
-    assert_eq!(lacking(&net, 3, 5..90), lacking(&net, 0, 5..90));
+    until_ready(&mut net, 3, 10_500..11_000);
+    assert_eq!(lacking(&net, 3, 10..165), lacking(&net, 0, 10..165));
 }
 
 #[test]
