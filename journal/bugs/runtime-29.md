@@ -42,16 +42,10 @@ A folder that has only the first answers 409 for that slot, and takes no other v
 |---|---|
 | Read a lone provisional record as `late` | A backup taken between the two records would contradict the vote. |
 | A field `on_time` | A client written for bb811bb2 reads only `available`. |
-| Always sync the second record before the vote | A slow disk would lose votes that it has today. The vote waits only if 500 ms and four syncs are left. |
+| Sync the second record after the vote if under 500 ms and four syncs are left | Built first. A power cut just after such a vote left 409 for a verdict that had been told. With one sync before the vote, the disk is the same whether that ended just before the deadline or just after it, so no later run can tell. |
 | Never sync it before the vote | Every power cut just after a vote would leave 409. |
 
-**Test.** `an_available_whose_sync_ends_late_is_never_given_out`, `only_the_original_log_finishes_an_interrupted_available_and_only_until_the_deadline`, and `late_available` and `killed_in_a_late_sync` on real processes.
+**Test.** `an_available_whose_sync_ends_late_is_never_given_out`, `an_available_that_is_given_out_at_the_last_moment_survives_a_power_cut`, `only_the_original_log_finishes_an_interrupted_available_and_only_until_the_deadline`, and `late_available` and `killed_in_a_late_sync` on real processes.
 
-**Cost.** One more sync before a vote that has time for it. A member that votes in the last half second or so, and loses power within the next half second, may answer 409 for that slot. Records that bb811bb2 wrote do not say
+**Cost.** Every vote waits for two syncs. So a member that decides at 0.5 s loses its vote if a sync takes over 1.75 s, where bb811bb2 allowed 3.5 s (derived). `doctor` fails a disk long before that. Records that bb811bb2 wrote do not say
 whether they were in time, and are served as before.
-
-**Open** for that power cut. With one sync before the vote, the disk is the same whether that sync ended just before the deadline or just after it, so a later run cannot say "available". Only a second sync before every vote closes it.
-`an_available_that_is_given_out_at_the_last_moment_survives_a_power_cut` is marked.
-
-That second sync was built, is 22 lines shorter, and is the fix left to finish. With syncs of 400 ms every member stayed on time in `hostile-ruthless`, and in `hostile-worst` under trust (simulated, scaled down, one slot each).
-But their times did not change at all: the simulator seems to start the log's clock after the first sync, so that the log takes the disk for fast and syncs twice anyway. The cost on real slow disks has not been measured.

@@ -24,7 +24,6 @@
 mod record;
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use larkspur_protocol::{DiskError, DiskReply, DiskRequest, DueVerdict, LogEnd, Tenure};
 use larkspur_wire::{Evidence, Reason, SyncedVerdict, Time, Timing, Verdict};
@@ -37,9 +36,6 @@ use crate::seal::{Renewal, Sealed, Sealer};
 use crate::{File, Folder, Health, Lock, evidence};
 
 const DRAFT: &str = "verdicts.draft";
-/// The time that must be left until the deadline, besides four syncs, for a vote to wait for the sync of
-/// its final record. With less, that follows the vote, and a power cut in between leaves the provisional one.
-const SECOND_SYNC_MARGIN: Duration = Duration::from_millis(500);
 /// How many verdicts outlive a trim, besides those of an hour.
 const SPARE: usize = 20;
 /// How many verdicts are added between two trims.
@@ -53,8 +49,6 @@ pub struct VerdictLog {
     verdicts: Option<Vec<Record>>,
     /// The file, which is open only while it is known to hold exactly `verdicts`, durably.
     file: Option<Box<dyn File>>,
-    /// Whether the file ends in a final record that has yet to be synced.
-    is_sync_owed: bool,
     evidence: evidence::Writer,
     /// The last renewal of a tenure whose verdicts are all in the log.
     renewal: Option<Renewal>,
@@ -76,7 +70,6 @@ impl VerdictLog {
             health,
             verdicts,
             file,
-            is_sync_owed: false,
             renewal,
             identity: None,
             sealer,
@@ -141,10 +134,6 @@ impl VerdictLog {
         request: DiskRequest,
         mut clock: impl FnMut() -> Time,
     ) -> Option<DiskReply> {
-        if self.is_sync_owed {
-            // A failure shows in the health, and has the file written afresh.
-            _ = self.sync();
-        }
         match request {
             DiskRequest::RecordVerdict(due) => {
                 if !due.is_available() {
@@ -165,7 +154,7 @@ impl VerdictLog {
                 let synced = record.synced().or_else(|| {
                     // The original of a copy may have made the same record `late`.
                     let is_original = self.renewal.is_some() && self.newest() == Some(slot);
-                    (is_original && clock() <= deadline).then(|| self.finalize(false, true).ok())?
+                    (is_original && clock() <= deadline).then(|| self.finalize(false).ok())?
                 });
                 synced.map(DiskReply::VerdictRecalled)
             }
@@ -215,7 +204,7 @@ impl VerdictLog {
         }
         let record = Record::new(verdict, None, false);
         let synced = record.synced().expect("it is final");
-        self.append(record, true).map(|()| synced)
+        self.append(record).map(|()| synced)
     }
 
     /// Like [`VerdictLog::record`], but an "available" that is not durable by the deadline ends as `late`.
@@ -228,25 +217,22 @@ impl VerdictLog {
         if let Some(earlier) = self.make_way_for(slot)? {
             return Ok(earlier);
         }
-        let began = clock();
-        if verdict.is_available() && began > deadline {
+        if verdict.is_available() && clock() > deadline {
             verdict.reason = Reason::Late;
         }
         let (randomness, is_provisional) =
             (Some(RandomnessMark::of(&randomness)), verdict.is_available());
         // After a failure the file is written afresh, with this record in it.
-        _ = self.append(Record::new(verdict, randomness, is_provisional), true);
+        _ = self.append(Record::new(verdict, randomness, is_provisional));
         if !is_provisional {
             return self.get(slot)?.ok_or(DiskError::Missing);
         }
-        let (is_durable, now) = (self.ensure_durable().is_ok(), clock());
-        let is_late = !is_durable || now > deadline;
-        let has_time = now + 4 * now.since(began) + SECOND_SYNC_MARGIN <= deadline;
-        self.finalize(is_late, is_late || has_time)
+        let is_late = self.ensure_durable().is_err() || clock() > deadline;
+        self.finalize(is_late)
     }
 
     /// Follows the newest record, which is provisional, with its final form.
-    fn finalize(&mut self, is_late: bool, syncs: bool) -> Result<SyncedVerdict, DiskError> {
+    fn finalize(&mut self, is_late: bool) -> Result<SyncedVerdict, DiskError> {
         let newest = self.verdicts.iter().flatten().next_back().expect("there is a record");
         let (mut verdict, randomness) = (newest.verdict.clone(), newest.randomness);
         if is_late {
@@ -254,7 +240,7 @@ impl VerdictLog {
         }
         let slot = verdict.slot;
         // After a failure the file is written afresh, with this record in it.
-        _ = self.append(Record::new(verdict, randomness, false), syncs);
+        _ = self.append(Record::new(verdict, randomness, false));
         self.get(slot)?.ok_or(DiskError::Missing)
     }
 
@@ -299,8 +285,8 @@ impl VerdictLog {
         Ok(earlier)
     }
 
-    /// Adds `record` to the file. Unless it `syncs` that, the next request does.
-    fn append(&mut self, record: Record, syncs: bool) -> Result<(), DiskError> {
+    /// Adds `record` to the file, and syncs that.
+    fn append(&mut self, record: Record) -> Result<(), DiskError> {
         let bytes = record.encode();
         // It may reach the disk even if the write fails, so its slot gets no other.
         record.add_to(self.verdicts.get_or_insert_default());
@@ -308,13 +294,6 @@ impl VerdictLog {
         let written = file.append(&bytes).map_err(DiskError::from);
         self.seal_again();
         self.health.note(Part::Verdicts, written)?;
-        (self.file, self.is_sync_owed) = (Some(file), true);
-        if syncs { self.sync() } else { Ok(()) }
-    }
-
-    fn sync(&mut self) -> Result<(), DiskError> {
-        self.is_sync_owed = false;
-        let mut file = self.file.take().ok_or(DiskError::Missing)?;
         self.health.note(Part::Verdicts, file.sync().map_err(DiskError::from))?;
         self.file = Some(file);
         self.seal_again();
@@ -376,7 +355,6 @@ impl VerdictLog {
             self.renewal = log.and_then(|log| self.sealer.read(log));
         }
         let file = self.folder.write_and_rename(NAME, DRAFT, &self.contents())?;
-        self.is_sync_owed = false;
         self.seal_again();
         self.folder.sync()?;
         // A mark that stays names no record of the new file, and does no harm.

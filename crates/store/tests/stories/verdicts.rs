@@ -220,23 +220,6 @@ fn an_available_whose_sync_ends_late_is_never_given_out() {
 }
 
 #[test]
-fn an_available_with_no_time_to_spare_waits_for_one_sync_and_still_shuts_out_any_other_verdict() {
-    for (seed, has_run_on) in (0..16).flat_map(|seed| [(seed, false), (seed, true)]) {
-        let folder = FakeFolder::default();
-        let mut store = open(&folder);
-        assert_eq!(record_by((&mut store, &folder), yes(1), 1), Ok(yes(1)));
-        assert_eq!(folder.take_syncs(), 0, "none follows the one that the clock has counted");
-        if has_run_on {
-            store.execute(DiskRequest::BarSlot { slot: 0 });
-        }
-        folder.lose_power(seed);
-        let second = record(&mut open(&folder), no(1));
-        assert!(second == Ok(yes(1)) || (second.is_err() && !has_run_on), "{second:?}");
-    }
-}
-
-#[test]
-#[ignore = "known bug runtime-29: it is no longer given out"]
 fn an_available_that_is_given_out_at_the_last_moment_survives_a_power_cut() {
     for seed in 0..16 {
         let folder = FakeFolder::default();
