@@ -5,6 +5,9 @@
 //! before that is synced. It names the log's [fingerprint](Folder::fingerprint) and newest slot, so it is
 //! void beside a copy of the log, after a reboot, and once the log has changed or lost its end.
 //!
+//! A fingerprint is known only after the change, and a kill may come in between. So for the time of a
+//! change the seal also fits a file that has exactly the bytes which the log is [about to have](Sealer::expect).
+//!
 //! Invariants:
 //! - A seal that is lost or void ends the tenure, and changes no verdict.
 //! - Once a slot is [barred](Sealer::bar), no seal lets the tenure decide it.
@@ -39,11 +42,14 @@ pub(crate) struct Sealed {
     pub fingerprint: [u8; 32],
     /// The newest slot on which it has a verdict, or may have.
     pub newest: Option<u64>,
+    /// The hash of the contents that a change is giving it, while one is under way.
+    pub expected: Option<blake3::Hash>,
 }
 
 impl Sealed {
-    /// The renewal in the folder's seal, if that was made beside this log as it is now.
-    fn read(self, folder: &dyn Folder) -> Option<Renewal> {
+    /// The renewal in the folder's seal, if that was made beside this log as it is now, or for a change
+    /// that has given it these `contents`.
+    fn read(self, folder: &dyn Folder, contents: &[u8]) -> Option<Renewal> {
         let note = folder.note()?;
         let (numbers, _hash) = note.split_last_chunk::<32>()?;
         let [first_slot, uptime, at] = numbers.as_chunks().0.first_chunk()?.map(u64::from_le_bytes);
@@ -56,7 +62,10 @@ impl Sealed {
             .filter(|&number| number != NEVER);
         let renewal =
             Renewal { identity, first_slot, uptime: Duration::from_micros(uptime), at: Time(at) };
-        (uptime != NEVER && self.with_hash(numbers) == note).then_some(renewal)
+        let was_expected = note
+            .first_chunk::<32>()
+            .is_some_and(|it| note.starts_with(&with_expected(it, Some(blake3::hash(contents)))));
+        (uptime != NEVER && (self.with_hash(numbers) == note || was_expected)).then_some(renewal)
     }
 
     /// The seal of this log and of the last `renewal` of its tenure.
@@ -64,7 +73,8 @@ impl Sealed {
         let numbers = renewal.map_or([NEVER; 4], |Renewal { identity, first_slot, uptime, at }| {
             [first_slot, uptime.as_micros() as u64, at.0, identity.unwrap_or(NEVER)]
         });
-        self.with_hash(numbers.map(u64::to_le_bytes).as_flattened())
+        let numbers = numbers.map(u64::to_le_bytes);
+        self.with_hash(&with_expected(numbers.as_flattened(), self.expected))
     }
 
     /// `numbers`, followed by a hash of those and of this log.
@@ -73,6 +83,13 @@ impl Sealed {
         let hash = blake3::hash(&[numbers, &self.fingerprint, &newest].concat());
         [numbers, hash.as_bytes()].concat()
     }
+}
+
+/// `numbers`, followed by a hash of those and of any `expected` contents. Its length is fixed, so that
+/// a kill never leaves half a note.
+fn with_expected(numbers: &[u8], expected: Option<blake3::Hash>) -> Vec<u8> {
+    let hash = expected.map_or([0; 32], |it| blake3::keyed_hash(it.as_bytes(), numbers).into());
+    [numbers, &hash].concat()
 }
 
 /// What writes a folder's seal. Clones share it, so that a slot can be barred while the log's thread waits for the disk.
@@ -109,18 +126,33 @@ impl Sealer {
         }
     }
 
-    /// Takes over the seal that the last run left beside `log`. One that cannot be written again is void,
-    /// since that run may have failed to bar a slot in it.
-    pub(crate) fn read(&self, log: Sealed) -> Option<Renewal> {
+    /// Takes over the seal that the last run left beside `log`, whose file has these `contents`. One that
+    /// cannot be written again is void, since that run may have failed to bar a slot in it.
+    pub(crate) fn read(&self, log: Sealed, contents: &[u8]) -> Option<Renewal> {
         let mut state = self.state();
-        let renewal = log.read(&*self.folder);
+        let renewal = log.read(&*self.folder, contents);
         self.note(&mut state, renewal, log).then_some(renewal)?
     }
 
+    /// Has the seal fit a file with these `contents` too, until it is next written.
+    pub(crate) fn expect(&self, contents: &[u8]) {
+        let mut state = self.state();
+        if let Some((renewal, log)) = state.last {
+            let expected = Some(blake3::hash(contents));
+            self.note(&mut state, renewal, Sealed { expected, ..log });
+        }
+    }
+
     /// Seals `log` with the last `renewal`. If that fails, the seal before is void or older, so it only
-    /// shortens the tenure.
+    /// shortens the tenure. One that expects some contents is removed, since it would fit a backup.
     pub(crate) fn write(&self, renewal: Option<Renewal>, log: Sealed) {
-        self.note(&mut self.state(), renewal, log);
+        let mut state = self.state();
+        if !self.note(&mut state, renewal, log)
+            && state.last.is_some_and(|(_, last)| last.expected.is_some())
+        {
+            state.last = None;
+            _ = self.folder.set_note(&[]);
+        }
     }
 
     fn note(&self, state: &mut State, mut renewal: Option<Renewal>, log: Sealed) -> bool {

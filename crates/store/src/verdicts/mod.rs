@@ -291,6 +291,7 @@ impl VerdictLog {
         // It may reach the disk even if the write fails, so its slot gets no other.
         record.add_to(self.verdicts.get_or_insert_default());
         let mut file = self.file.take().ok_or(DiskError::Missing)?;
+        self.sealer.expect(&self.contents());
         let written = file.append(&bytes).map_err(DiskError::from);
         self.seal_again();
         self.health.note(Part::Verdicts, written)?;
@@ -352,10 +353,14 @@ impl VerdictLog {
             overdue = apply_overdue_mark(&*self.folder, &mut records)?;
             self.verdicts = Some(records);
             let log = sealed(&*self.folder, self.newest());
-            self.renewal = log.and_then(|log| self.sealer.read(log));
+            let found = self.folder.read(NAME, FILE_BYTES_MAX).ok();
+            self.renewal = log.zip(found).and_then(|(log, found)| self.sealer.read(log, &found));
         }
-        let file = self.folder.write_and_rename(NAME, DRAFT, &self.contents())?;
+        let contents = self.contents();
+        self.sealer.expect(&contents);
+        let file = self.folder.write_and_rename(NAME, DRAFT, &contents);
         self.seal_again();
+        let file = file?;
         self.folder.sync()?;
         // A mark that stays names no record of the new file, and does no harm.
         overdue.iter().for_each(|name| _ = self.folder.remove(name));
@@ -365,5 +370,5 @@ impl VerdictLog {
 
 /// A folder's log, which ends at `newest`, if its file can be told from a copy.
 fn sealed(folder: &dyn Folder, newest: Option<u64>) -> Option<Sealed> {
-    Some(Sealed { fingerprint: folder.fingerprint(NAME)?, newest })
+    Some(Sealed { fingerprint: folder.fingerprint(NAME)?, newest, expected: None })
 }

@@ -94,7 +94,6 @@ fn has_tenure(folder: &FakeFolder) -> bool {
 }
 
 #[test]
-#[ignore = "known bug runtime-62: a kill after step 1 has ended the tenure"]
 fn a_tenure_outlasts_a_kill_at_any_step_of_recording_a_verdict() {
     for steps in 0..3 {
         let folder = FakeFolder::default();
@@ -105,6 +104,32 @@ fn a_tenure_outlasts_a_kill_at_any_step_of_recording_a_verdict() {
         folder.set_fault(None);
         assert!(has_tenure(&folder), "a kill after step {steps} has ended the tenure");
     }
+}
+
+#[test]
+fn a_tenure_outlasts_a_kill_at_any_step_of_a_start_or_of_an_available() {
+    for steps in 0..12 {
+        let folder = FakeFolder::default();
+        drop(renewed(&folder));
+        folder.kill_after(steps);
+        _ = record_by((&mut open(&folder), &folder), yes(1), AMPLE);
+        folder.set_fault(None);
+        assert!(has_tenure(&folder), "a kill after step {steps} has ended the tenure");
+    }
+}
+
+#[test]
+fn a_seal_that_expects_a_verdict_fits_no_backup_that_lacks_it() {
+    let folder = FakeFolder::default();
+    let mut store = renewed(&folder);
+    let backup = folder.snapshot(0);
+    record(&mut store, no(1)).unwrap();
+    folder.kill_after(1);
+    _ = record(&mut store, no(2));
+    drop(store);
+    folder.set_fault(None);
+    folder.roll_back(&backup);
+    assert!(!has_tenure(&folder));
 }
 
 /// The note of 0cca2d5f had a fourth number, which said by when the newest record was due.
