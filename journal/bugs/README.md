@@ -59,4 +59,3 @@ These are suspicions from reading, or things seen once. None has a test that fai
 - `gateway_payload_bytes_total` counts each answered put, also a repeat that costs no quota (by reading). The manual now says so. No metric shows what a quota was charged.
 - Node's `fetch` probably gives up after 300 s, before the TypeScript client's own limit.
 - The builder's `view_share` counts validators, and not their stake.
-- `tests/at-home` failed once in four runs, where `doctor` must fail behind a closed NAT. The cause is unknown.

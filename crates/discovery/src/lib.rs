@@ -43,7 +43,7 @@ use tokio::time::{sleep, timeout};
 
 use self::exchange::QUESTION_MAX;
 use self::probe::Helper;
-pub use self::probe::{Direction, Skew};
+pub use self::probe::{COUNTED_FOR, Direction, Skew};
 use self::referral::Callers;
 pub use self::service::{Service, Sockets};
 

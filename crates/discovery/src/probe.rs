@@ -23,7 +23,7 @@ use tokio::time::timeout;
 use super::service::Service;
 
 /// The period in which the answers to probes are counted against their limit.
-const COUNTED_FOR: Duration = Duration::from_secs(12);
+pub const COUNTED_FOR: Duration = Duration::from_secs(12);
 
 pub(super) const PROTOCOL: &[u8] = b"larkspur/probe/1";
 const CLOCK: u8 = 0;
@@ -139,10 +139,11 @@ impl Service {
         let began = Instant::now();
         let exchange = || async {
             let answer = timeout(LOAD_TIME_MAX, self.talk(peer, PROTOCOL, request.clone())).await;
-            (answer.ok()??.len() == answer_bytes).then(|| began.elapsed())
+            Some((answer.ok()??.len() == answer_bytes).then(|| began.elapsed()))
         };
         let answers = join_all((0..LOAD_DATAGRAMS).map(|_| exchange())).await;
-        steady_mbit(answers.into_iter().flatten().collect())
+        // What was served before a refusal may be no more than a shaper's burst.
+        steady_mbit(answers.into_iter().flatten().collect::<Option<_>>()?)
     }
 }
 
