@@ -1,24 +1,21 @@
 # promtool test rules deploy/alerts.test.yml
 rule_files: [alerts.yml]
 tests:
-  - name: only the node that is late in one slot of five is reported
+  - name: only the node that is late in one slot of five is reported, and not one whose chain has a later deadline
     interval: 1m
     input_series:
-      - series: larkspur_verdict_seconds_bucket{instance="late", verdict="available", le="4"}
-        values: 0+4x30
-      - series: larkspur_verdict_seconds_count{instance="late", verdict="available"}
-        values: 0+5x30
-      - series: larkspur_verdict_seconds_bucket{instance="good", verdict="available", le="4"}
-        values: 0+5x30
-      - series: larkspur_verdict_seconds_count{instance="good", verdict="available"}
-        values: 0+5x30
+      - { series: 'larkspur_verdicts_total{instance="late", reason="counted"}', values: 0+4x30 }
+      - { series: 'larkspur_verdicts_total{instance="late", reason="late"}', values: 0+1x30 }
+      - { series: 'larkspur_verdicts_total{instance="good", reason="held"}', values: 0+5x30 }
+      - { series: 'larkspur_verdict_seconds_bucket{instance="good", verdict="available", le="4"}', values: 0x30 }
+      - { series: 'larkspur_verdict_seconds_count{instance="good", verdict="available"}', values: 0+5x30 }
     alert_rule_test:
       - eval_time: 25m
         alertname: LarkspurMissingDeadlines
         exp_alerts:
           - exp_labels: { instance: late, severity: warn }
             exp_annotations:
-              summary: More than a tenth of the slots were not "available" within 4 s. See the verdicts by reason.
+              summary: More than a tenth of the slots were not "available" by the deadline. See the verdicts by reason.
 
   - name: a failing disk pages once, and not again as "not ready"
     interval: 1m

@@ -54,16 +54,16 @@ groups:
         for: 10m
         labels: { severity: warn }
         annotations:
-          summary: Many validators are down, or this node cannot find them. If it sees only colluders it can be fooled.
+          summary: Many validators are down, or this node cannot find them. It may say "unavailable" of good blobs.
 
       - alert: LarkspurMissingDeadlines
         expr: |
-          sum by (instance) (rate(larkspur_verdict_seconds_bucket{verdict="available", le=~"4|4.0"}[15m]))
-            / sum by (instance) (rate(larkspur_verdict_seconds_count[15m])) < 0.9
+          sum by (instance) (rate(larkspur_verdicts_total{reason=~"counted|held|silence"}[15m]))
+            / sum by (instance) (rate(larkspur_verdicts_total[15m])) < 0.9
         for: 5m
         labels: { severity: warn }
         annotations:
-          summary: More than a tenth of the slots were not "available" within 4 s. See the verdicts by reason.
+          summary: More than a tenth of the slots were not "available" by the deadline. See the verdicts by reason.
 
       - alert: LarkspurAvailableButUnconfirmed
         expr: sum by (instance, ground) (increase(larkspur_confirmations_total{outcome="unconfirmed", ground!="none"}[30m])) > 0
