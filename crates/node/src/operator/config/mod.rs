@@ -253,15 +253,26 @@ impl Config {
         Ok(config.validate().map(|()| config)?)
     }
 
+    /// How long a gateway's clients wait for a put. Only a gateway is held to its range.
+    pub fn put_patience(&self) -> Result<Duration, InvalidSetting> {
+        // A put needs a slot to wait for and a slot to be in, and then that slot's deadline.
+        let timing = Network::from(self.network).timing;
+        let least_s = (2 * timing.slot() + timing.deadline()).as_millis().div_ceil(1000) as u64;
+        let most_s = 160.max(2 * least_s);
+        if !(least_s..=most_s).contains(&self.gateway.patience_s) {
+            let rule = format!("must be from {least_s} to {most_s}");
+            return Err(InvalidSetting::new("gateway.patience_s", rule));
+        }
+        Ok(Duration::from_secs(self.gateway.patience_s))
+    }
+
     fn validate(&self) -> Result<(), InvalidSetting> {
         let (Self { link, gateway, .. }, net) = (self, Network::from(self.network));
         let (is_rate, rate) = (|mbit| (0.1..=1e6).contains(&mbit), "must be from 0.1 to 1000000");
         let samples_max = net.side.get().pow(2) as u32 / 2;
-        // A put needs a slot to wait for and a slot to be in, and then that slot's deadline.
-        let least_s =
-            (2 * net.timing.slot() + net.timing.deadline()).as_millis().div_ceil(1000) as u64;
-        let patience_s = least_s..=160.max(2 * least_s);
-        let patience_rule = format!("must be from {least_s} to {}", patience_s.end());
+        if gateway.enabled || self.validator.is_none() {
+            self.put_patience()?;
+        }
         let rules = [
             (self.on_denial.is_none(), "on_denial", ON_DENIAL_ADVICE),
             (
@@ -284,7 +295,6 @@ impl Config {
                 "expected a folder, or s3://BUCKET/PREFIX. Nothing expands `~` or `$`. If a folder of \
                  this very name is meant, begin it with `./`",
             ),
-            (patience_s.contains(&gateway.patience_s), "gateway.patience_s", &patience_rule),
             (
                 self.holdable_bytes.is_none_or(|it| it == 0 || it >= 1024),
                 "holdable_bytes",

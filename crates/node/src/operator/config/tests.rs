@@ -38,7 +38,6 @@ fn every_mistake_is_refused_with_its_key() {
         ("custody_s = 3600", "custody_s = 60", "custody_s is 60, and must be from 3600 to 86400"),
         ("slot_ms = 12000", "slot_ms = 0", "slot_ms is 0, and must be from 2000 to 60000"),
         ("slot_ms = 12000", "slot_ms = 4500", "deadline_ms is 4000, and must be from 1000 to 3500"),
-        ("slot_ms = 12000", "slot_ms = 40000", "`gateway.patience_s`: must be from 84"),
         ("notice_ms = 8000", "notice_ms = 12001", "notice_ms is 12001"),
         ("validator = 7", "validator = -7", "validator"),
         ("\nkey_file = ", "\n# ", "key_file"),
@@ -51,6 +50,16 @@ fn every_mistake_is_refused_with_its_key() {
     for (right, wrong, key) in mistakes {
         let error = Config::parse(&EXAMPLE.replace(right, wrong)).unwrap_err().to_string();
         assert!(error.contains(key), "{wrong} gave {error}");
+    }
+}
+
+#[test]
+fn only_a_gateway_needs_a_patience_that_fits_long_slots() {
+    let slow = EXAMPLE.replace("slot_ms = 12000", "slot_ms = 40000");
+    assert!(Config::parse(&slow).unwrap().put_patience().is_err());
+    for (right, gateway) in [("\nenabled = false", "\nenabled = true"), ("validator = 7", "")] {
+        let error = Config::parse(&slow.replace(right, gateway)).unwrap_err().to_string();
+        assert!(error.contains("`gateway.patience_s`: must be from 84"), "{error}");
     }
 }
 
