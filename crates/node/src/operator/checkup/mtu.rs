@@ -2,30 +2,33 @@
 //!
 //! A node behind one keeps its peers, since greetings are short, and never gets a header.
 
+use std::collections::BTreeMap;
+
 use larkspur_chain_view::finding::{Check, Finding};
 use larkspur_chain_view::state::NodeState;
 use larkspur_grid::{Side, proven_page_bytes};
 use larkspur_protocol::{Event, EventKind, Input, Output};
 use larkspur_runtime::Observer;
 use larkspur_wire::{HEADERS_BYTES, Header, Time};
-use std::time::Duration;
 
 /// What a packet with a page has besides the page, its path and the header: IP and UDP, the envelope,
 /// and the message's own fields.
 const PAGE_OVERHEAD_BYTES: usize = HEADERS_BYTES + 21 + 8;
 
-/// Judges [`Check::Mtu`] by what comes between two of the chain's decisions.
+/// The most undecided slots that are remembered.
+const SLOTS_MAX: usize = 1024;
+
+/// Judges [`Check::Mtu`] by what came in each slot whose blob the chain accepts, however late it does so.
 pub(in crate::operator) struct PathMtu {
     state: NodeState,
     /// The length of the packets that bring a header. A path that passes these is not at fault.
     page_packet: usize,
-    period: Period,
+    undecided: BTreeMap<u64, Period>,
 }
 
-/// What has come since the chain's last decision.
-#[derive(Default)]
+/// What has come from a slot's announcement to its deadline.
 struct Period {
-    began: Option<Time>,
+    deadline: Time,
     longest_packet: usize,
     has_header: bool,
 }
@@ -33,19 +36,17 @@ struct Period {
 impl PathMtu {
     pub fn new(state: NodeState, side: Side) -> Self {
         let page_packet = PAGE_OVERHEAD_BYTES + Header::BYTES + proven_page_bytes(side);
-        Self { state, page_packet, period: Period::default() }
+        Self { state, page_packet, undecided: BTreeMap::new() }
     }
-}
 
-impl Period {
-    /// What a period shows that ends `now`, with an accepted blob. A short one shows no fault, since a
-    /// client that catches up sends many decisions at once.
-    fn judge(&self, now: Time, page_packet: usize, slot: Duration) -> Option<Finding> {
-        let longest = self.longest_packet;
-        if self.has_header || longest >= page_packet {
+    /// What `slot` shows, whose blob has been accepted. A later one can show that a fault is over.
+    fn judge(&self, slot: u64) -> Option<Finding> {
+        let is_sound = |it: &Period| it.has_header || it.longest_packet >= self.page_packet;
+        if self.undecided.range(slot..).any(|(_, period)| is_sound(period)) {
             return Some(Check::Mtu.passed("long packets get in"));
         }
-        (longest > 0 && now.since(self.began?) >= slot / 2).then(|| {
+        let longest = self.undecided.get(&slot)?.longest_packet;
+        (longest > 0).then(|| {
             Check::Mtu.failed(format!(
                 "the chain accepted a blob, but no header came, nor any packet over {longest} bytes: \
                  if a tunnel or a firewall drops long packets or fragments, let 1,500 bytes through"
@@ -56,31 +57,39 @@ impl Period {
 
 impl Observer for PathMtu {
     fn input(&mut self, now: Time, input: &Input) {
-        match input {
-            Input::Datagram { bytes, .. } => {
-                let longest = &mut self.period.longest_packet;
-                *longest = (bytes.len() + HEADERS_BYTES).max(*longest);
+        match *input {
+            // A client that catches up announces slots whose packets have long gone.
+            Input::Slot(ref info) if now <= info.start => {
+                let new =
+                    Period { deadline: info.deadline(), longest_packet: 0, has_header: false };
+                self.undecided.entry(info.slot).or_insert(new);
+                if self.undecided.len() > SLOTS_MAX {
+                    self.undecided.pop_first();
+                }
             }
-            Input::Decided { accepted, .. } => {
-                let next = Period { began: Some(now), ..Period::default() };
-                let ended = std::mem::replace(&mut self.period, next);
+            Input::Datagram { ref bytes, .. } => {
+                for open in self.undecided.values_mut().rev().take_while(|it| now <= it.deadline) {
+                    open.longest_packet = open.longest_packet.max(bytes.len() + HEADERS_BYTES);
+                }
+            }
+            Input::Decided { slot, accepted } => {
                 // Nobody sends a header to a node that is not in the set.
                 let is_owed =
                     self.state.read(|now| now.outlook.is_some_and(|own| own.is_validator));
-                if let Some(finding) = ended
-                    .judge(now, self.page_packet, self.state.timing().slot())
-                    .filter(|_| is_owed && accepted.is_some())
-                {
+                if let Some(finding) = self.judge(slot).filter(|_| is_owed && accepted.is_some()) {
                     self.state.update(|snapshot| _ = snapshot.findings.insert(Check::Mtu, finding));
                 }
+                self.undecided = self.undecided.split_off(&slot.saturating_add(1));
             }
             _ => {}
         }
     }
 
     fn output(&mut self, _: Time, output: &Output) {
-        if let Output::Event(Event { kind: EventKind::ManifestKnown(_), .. }) = output {
-            self.period.has_header = true;
+        if let Output::Event(Event { slot, kind: EventKind::ManifestKnown(_) }) = output
+            && let Some(period) = self.undecided.get_mut(slot)
+        {
+            period.has_header = true;
         }
     }
 }
@@ -88,21 +97,39 @@ impl Observer for PathMtu {
 #[cfg(test)]
 mod tests {
     use larkspur_chain_view::finding::Outcome;
-
+    use larkspur_chain_view::testing;
     use larkspur_wire::SLOT;
 
     use super::*;
 
+    /// What slot 0 shows, if each slot from it on has been announced `late` and brought one of these packets.
+    fn outcome(packets: &[usize], is_late: bool) -> Option<Outcome> {
+        let mut mtu = PathMtu::new(NodeState::default(), Side::MIN);
+        mtu.page_packet = 1325;
+        for (slot, &packet) in (0..).zip(packets) {
+            let info = testing::slot(slot, Time(0) + SLOT * slot as u32);
+            let now = if is_late { info.deadline() } else { info.start };
+            mtu.input(now, &Input::Slot(info.into()));
+            if let Some(length) = packet.checked_sub(HEADERS_BYTES) {
+                let from = ([192, 0, 2, 1], 1).into();
+                mtu.input(now, &Input::datagram(from, vec![0; length].into()));
+            }
+        }
+        mtu.judge(0).map(|finding| finding.outcome)
+    }
+
     #[test]
-    fn only_a_whole_slot_of_short_packets_without_a_header_fails_the_mtu_check() {
-        let outcome = |longest_packet, has_header, length| {
-            let period = Period { began: Some(Time(0)), longest_packet, has_header };
-            period.judge(Time(0) + length, 1325, SLOT).map(|finding| finding.outcome)
-        };
-        assert_eq!(outcome(1280, false, SLOT), Some(Outcome::Failed));
-        assert_eq!(outcome(1280, true, SLOT), Some(Outcome::Passed));
-        assert_eq!(outcome(1325, false, SLOT), Some(Outcome::Passed));
-        assert_eq!(outcome(0, false, SLOT), None, "a node that is cut off has another fault");
-        assert_eq!(outcome(100, false, SLOT / 12), None);
+    fn only_a_whole_slot_of_short_packets_fails_the_mtu_check() {
+        assert_eq!(outcome(&[1280], false), Some(Outcome::Failed));
+        assert_eq!(outcome(&[1325], false), Some(Outcome::Passed));
+        assert_eq!(outcome(&[0], false), None, "a node that is cut off has another fault");
+        assert_eq!(outcome(&[100], true), None);
+    }
+
+    #[test]
+    fn a_late_decision_is_judged_by_its_own_slot_and_not_by_the_quiet_ones_since() {
+        assert_eq!(outcome(&[1325, 100, 100], false), Some(Outcome::Passed));
+        assert_eq!(outcome(&[1280, 100, 100], false), Some(Outcome::Failed));
+        assert_eq!(outcome(&[1280, 1325], false), Some(Outcome::Passed));
     }
 }
