@@ -11,6 +11,7 @@
 //! Invariants:
 //! - If one honest registrar answers two runs in time, one of them at most has the right to a slot.
 //! - Nothing that peers say keeps the only run of a validator from a slot, and neither does the silence of most.
+//! - Views differ, so a run goes on asking until most of the *first* candidates, which are the same for all, have answered.
 //! - Waiting is counted in tries and not in time, so a pause does not pass for the registrars' silence.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -22,7 +23,8 @@ use rand::RngExt;
 
 use crate::endpoint::Env;
 use crate::tuning::claims::{
-    HEAD_START_IN, REGISTRARS, RUNS_KEPT, TRIES_AWAITED, TRIES_MAX, TRY_GAPS,
+    HEAD_START_IN, NEW_FOR_SLOTS, NEW_VIEW_SHARE, REGISTRARS, RUNS_KEPT, TRIES_AWAITED, TRIES_MAX,
+    TRY_GAPS,
 };
 use crate::tuning::slot::SLOTS_LIVE_MAX;
 
@@ -49,6 +51,8 @@ pub(crate) struct Claimant {
     own: Claim,
     /// Whether it held the last slot.
     is_holder: bool,
+    /// Until when it may still be finding its peers.
+    is_new_until: Time,
     /// When it last heard of a slot.
     heard_at: Time,
     /// Whether it has held no slot since a gap between announcements. The chain may have skipped a slot, or
@@ -59,6 +63,10 @@ pub(crate) struct Claimant {
     /// The slot and the `since` of the junior's claim that its own names.
     junior_rank: (u64, Time),
     must_give_way: bool,
+    /// The first slot that was announced after its join. A claim for that or a later one is of a run that was alive beside it.
+    joined_before: u64,
+    /// Whether it has seen such a claim since it last held a slot. Peers may then have taken that run's address.
+    has_seen_twin: bool,
     rounds: VecDeque<Round>,
 }
 
@@ -67,6 +75,9 @@ struct Round {
     info: Arc<SlotInfo>,
     /// Whether the run would act in the slot. If not, it only shows its rivals that it is alive.
     is_wanted: bool,
+    /// If the run was new when the slot was announced, and did not hold the last: the share of the stake
+    /// that it must have found, if it has found none of its first candidates.
+    share_needed: Option<f64>,
     /// Whether what it is sending covers the slot.
     is_claiming: bool,
     right: Right,
@@ -116,11 +127,14 @@ impl Claimant {
         Self {
             own: Claim { run, since: env.wall_time(), ..Claim::default() },
             is_holder: is_resumed,
+            is_new_until: env.now() + env.timing().slot() * NEW_FOR_SLOTS,
             heard_at: env.now(),
             may_be_replaced: false,
             first_slot,
             junior_rank: Default::default(),
             must_give_way: false,
+            joined_before: first_slot,
+            has_seen_twin: false,
             rounds: VecDeque::new(),
         }
     }
@@ -147,9 +161,12 @@ impl Claimant {
         }
         let ends_at = env.steady_at(info.deadline()).max(now + timing.slot());
         let asking = Asking::new(env, now);
+        // A builder signs as soon as it may, so no registrar that it finds later can stop it.
+        let share = if self.own.is_builder { 1.0 } else { NEW_VIEW_SHARE };
         self.rounds.push_back(Round {
             info,
             is_wanted,
+            share_needed: (!self.is_holder && now < self.is_new_until).then_some(share),
             is_claiming,
             right,
             asks_again_at,
@@ -208,6 +225,7 @@ impl Claimant {
         if own.is_builder || Some(rival.slot) < recent || !is_authentic(latest) {
             return;
         }
+        self.has_seen_twin |= rival.slot >= self.joined_before;
         // A node that its client had left is junior to the standby that has claimed a slot meanwhile.
         if rival.until > own.until && std::mem::take(&mut self.may_be_replaced) {
             cov_mark::hit!(standby_has_taken_over);
@@ -238,6 +256,7 @@ impl Claimant {
             } else if is_open && round.is_claiming {
                 (round.right, self.is_holder) = (Right::Granted, true);
                 self.may_be_replaced = false;
+                env.must_tell_everybody |= std::mem::take(&mut self.has_seen_twin);
             } else if is_open {
                 self.own.until = self.own.until.max(round.info.end());
                 (round.is_claiming, round.right) = (true, Right::Pending);
@@ -325,10 +344,15 @@ impl Round {
         asking.tries += 1;
     }
 
-    /// Whether most registrars have answered, so that no rival can have had most answers from the others.
+    /// The candidates at which a run with a full view claims.
+    fn first_candidates(&self, env: &Env) -> impl Iterator<Item = Validator> {
+        candidates(env.me().validator, &self.info).take(REGISTRARS)
+    }
+
+    /// Whether most of the first candidates have answered, so that no rival can have had most answers from the others.
     fn has_majority(&self, env: &Env) -> bool {
-        let all = candidates(env.me().validator, &self.info).take(REGISTRARS).count();
-        2 * self.asking.answered.len() > all
+        let answers = self.first_candidates(env).filter(|it| self.asking.answered.contains(it));
+        2 * answers.count() > self.first_candidates(env).count()
     }
 
     /// Whether the run may go on. It cannot insist on a majority, because most peers may be hostile.
@@ -336,7 +360,17 @@ impl Round {
         let is_in_touch = self.asking.is_in_touch(env);
         let has_waited = self.asking.asked.values().any(|&tries| tries > TRIES_AWAITED)
             || (self.asking.tries > TRIES_AWAITED && !self.asking.answered.is_empty());
-        (has_waited && is_in_touch) || self.has_majority(env)
+        let has_many = 2 * self.asking.answered.len() > self.first_candidates(env).count();
+        ((has_waited && is_in_touch) || has_many) && !self.is_astray(env)
+    }
+
+    /// Whether the run is new, and has so far found only peers at which no other run would claim.
+    fn is_astray(&self, env: &Env) -> bool {
+        let set = &self.info.validators;
+        self.share_needed.is_some_and(|share| {
+            !self.first_candidates(env).any(|it| self.asking.asked.contains_key(&it))
+                && (set.stake_of(env.view().peers(set)) as f64) < share * set.total_stake() as f64
+        })
     }
 }
 

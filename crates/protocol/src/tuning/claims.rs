@@ -15,6 +15,11 @@ pub const TRIES_AWAITED: u32 = 2;
 pub const TRIES_MAX: u32 = 4;
 /// The part of the notice for which a node that did not hold the last slot lets the holder go first.
 pub const HEAD_START_IN: u32 = 8;
+/// For how many slots after its join a run may still be finding its peers.
+pub const NEW_FOR_SLOTS: u32 = 2;
+/// The share of the stake that such a node must have found, unless it has one of its first candidates.
+/// It is less than the 35% who are honest and up.
+pub const NEW_VIEW_SHARE: f64 = 0.3;
 /// The runs of one validator whose claims a registrar keeps.
 pub const RUNS_KEPT: usize = 3;
 /// How long it keeps each.

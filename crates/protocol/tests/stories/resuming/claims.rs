@@ -1,6 +1,7 @@
 //! Several runs of one validator or builder, of which one at most may act in a slot.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use larkspur_protocol::{Builder, DiskReply, Endpoint, Input, LogEnd, Node, Right, Tenure};
 use larkspur_wire::{Claim, Message, NOTICE, Reason, SLOT, Time};
@@ -23,7 +24,17 @@ fn start_on(
     (log, run): (LogEnd, u64),
     listed: Range<u64>,
 ) -> Shared<Endpoint<Node>> {
-    let mut setup = net.population.setup(ME, |_| true);
+    start_knowing(net, (who, |_| true), (log, run), listed)
+}
+
+/// The same with a view of those whom it `knows`.
+fn start_knowing(
+    net: &mut TestNet,
+    (who, knows): (Who, impl FnMut(Who) -> bool),
+    (log, run): (LogEnd, u64),
+    listed: Range<u64>,
+) -> Shared<Endpoint<Node>> {
+    let mut setup = net.population.setup(ME, knows);
     setup.addresses = net.hosts[who].moved_to.map_or(setup.addresses, Into::into);
     setup.secret = *blake3::hash(&(net.now.0 + who as u64).to_le_bytes()).as_bytes();
     let node = Shared::new(Endpoint::new(setup, Node::new(<_>::default()).fenced(run)));
@@ -118,6 +129,54 @@ fn two_processes_never_both_decide_whenever_their_clients_announce_and_whatever_
         net.run_until(info.end());
         assert!(net.verdict(ME, 1).is_none() || net.verdict(twin, 1).is_none(), "{lag_ms}");
     }
+}
+
+/// Plays slot 1 with a twin that knows `known` peers, of which none is a registrar of the first run. It
+/// finds all others `found_after` the announcement.
+fn twin_with_a_young_view(known: usize, found_after: Option<Duration>) {
+    let (mut net, _) = running();
+    let claims = net.sent.iter().filter(|sent| claim_in(sent).is_some());
+    let registrars = Vec::from_iter(claims.filter_map(|sent| net.population.at(sent.to)));
+    let others = Vec::from_iter((1..NODES).filter(|who| !registrars.contains(who)).take(known));
+    let (twin, info) = (add_host(&mut net), net.population.chain.slot(1));
+    start_knowing(&mut net, (twin, |who| others.contains(&who)), (LogEnd::default(), 7), 0..1);
+    net.announce(1);
+    if let Some(wait) = found_after {
+        net.run_for(wait);
+        (1..NODES).for_each(|who| net.give(twin, Input::Peer(net.population.contacts[who])));
+    }
+    net.run_until(info.end());
+    assert!(net.verdict(ME, 1).is_some(), "set-up: the first run decides");
+    assert_eq!(net.verdict(twin, 1), None);
+}
+
+#[test]
+fn a_second_process_claims_at_the_registrars_that_it_finds_after_others_have_answered() {
+    twin_with_a_young_view(20, Some(ms(3000)));
+}
+
+#[test]
+fn a_new_process_that_has_found_few_peers_and_none_of_its_registrars_says_nothing() {
+    twin_with_a_young_view(9, None);
+}
+
+#[test]
+fn the_first_process_takes_its_address_back_from_a_second_that_has_ended() {
+    let (mut net, _) = running();
+    let twin = add_host(&mut net);
+    let second = start_knowing(&mut net, (twin, |_| false), (LogEnd::default(), 7), 0..1);
+    (1..NODES).for_each(|who| net.give(twin, Input::Peer(net.population.contacts[who])));
+    let address = net.hosts[twin].moved_to;
+    let misled = |net: &TestNet| net.sent.iter().filter(|it| Some(it.to) == address).count();
+    net.begin(1);
+    assert!(second.lock().role().must_give_way());
+    net.stop(twin);
+    net.finish();
+    assert!(misled(&net) > 0, "set-up: peers have taken the second's address");
+    play(&mut net, 2);
+    net.sent.clear();
+    play(&mut net, 3);
+    assert_eq!(misled(&net), 0);
 }
 
 #[test]
@@ -241,6 +300,29 @@ fn a_builder_that_has_lost_its_folder_has_no_right_to_a_slot_that_it_had_claimed
         builder.lock().role().right_to(slot)
     });
     assert_eq!(rights, [Right::Granted, Right::Refused, Right::Granted]);
+}
+
+#[test]
+fn a_new_builder_waits_until_it_has_found_one_of_its_registrars() {
+    let mut net = TestNet::running_in(Population::new(NODES));
+    let (who, mut registrars) = (net.population.builder, Vec::new());
+    net.announce(0);
+    let builders = [1, 2].map(|run| {
+        let mut setup = net.population.setup(who, |peer| !registrars.contains(&peer));
+        setup.secret = [run; 32];
+        let builder = Shared::new(Endpoint::new(setup, Builder::new()));
+        net.start(who, builder.clone());
+        net.give(who, Input::Claim(net.population.chain.slot(0)));
+        net.run_for(ms(200));
+        let claims = net.sent.iter().filter(|sent| claim_in(sent).is_some());
+        registrars = Vec::from_iter(claims.filter_map(|sent| net.population.at(sent.to)));
+        builder
+    });
+    let rights = || builders.each_ref().map(|it| it.lock().role().right_to(0));
+    assert_eq!(rights(), [Right::Granted, Right::Pending]);
+    (0..NODES).for_each(|peer| net.give(who, Input::Peer(net.population.contacts[peer])));
+    net.run_for(ms(2000));
+    assert_eq!(rights(), [Right::Granted, Right::Refused]);
 }
 
 /// Each side looks to its run as the whole network does when the other side is hostile and silent.
