@@ -142,8 +142,10 @@ impl Service {
             Some((answer.ok()??.len() == answer_bytes).then(|| began.elapsed()))
         };
         let answers = join_all((0..LOAD_DATAGRAMS).map(|_| exchange())).await;
-        // What was served before a refusal may be no more than a shaper's burst.
-        steady_mbit(answers.into_iter().flatten().collect::<Option<_>>()?)
+        let is_cut_short = answers.contains(&Some(None));
+        let times = Vec::from_iter(answers.into_iter().flatten().flatten());
+        // A little that was served before a refusal may be no more than a shaper's burst.
+        (!is_cut_short || times.len() >= LOAD_DATAGRAMS / 3).then(|| steady_mbit(times))?
     }
 }
 

@@ -364,11 +364,13 @@ impl Round {
         ((has_waited && is_in_touch) || has_many) && !self.is_astray(env)
     }
 
-    /// Whether the run is new, and has so far found only peers at which no other run would claim.
+    /// Whether the run is new, and has so far heard only peers at which no other run would claim.
     fn is_astray(&self, env: &Env) -> bool {
-        let set = &self.info.validators;
+        let (set, Asking { asked, answered, .. }) = (&self.info.validators, &self.asking);
+        let has_had_its_say =
+            |it| answered.contains(&it) || asked.get(&it).is_some_and(|&n| n > TRIES_AWAITED);
         self.share_needed.is_some_and(|share| {
-            !self.first_candidates(env).any(|it| self.asking.asked.contains_key(&it))
+            !self.first_candidates(env).any(has_had_its_say)
                 && (set.stake_of(env.view().peers(set)) as f64) < share * set.total_stake() as f64
         })
     }

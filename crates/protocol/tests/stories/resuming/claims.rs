@@ -321,7 +321,10 @@ fn a_new_builder_waits_until_it_has_found_one_of_its_registrars() {
     let rights = || builders.each_ref().map(|it| it.lock().role().right_to(0));
     assert_eq!(rights(), [Right::Granted, Right::Pending]);
     (0..NODES).for_each(|peer| net.give(who, Input::Peer(net.population.contacts[peer])));
-    net.run_for(ms(2000));
+    for _ in 0..2000 {
+        net.run_for(ms(1));
+        assert_ne!(rights()[1], Right::Granted, "it would sign at once");
+    }
     assert_eq!(rights(), [Right::Granted, Right::Refused]);
 }
 
