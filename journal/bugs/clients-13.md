@@ -6,7 +6,7 @@
 
 **Fix.** Gets, proofs and puts wait 33 minutes for an answer to begin. A download that has begun and stands still fails as soon as it did.
 
-**Not covered.** Node's own `fetch` is documented to wait only 300 s for an answer's head. That was not run.
+**Not covered.** Node's own `fetch` waited only 300 s for an answer's head, which is [clients-16](clients-16.md).
 
 **Test.** "a get and a put wait for as long as a gateway may take" in `downloads.test.ts`. In Rust only the stall has a test, `only_an_answer_that_has_begun_can_stall`.
 

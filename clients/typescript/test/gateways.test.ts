@@ -100,3 +100,31 @@ test("a silent gateway is given up three minutes after another has failed", asyn
   }
   assert.match(failure, /within the timeout/);
 });
+
+test("a call that has ended leaves no timer to keep the program alive", async (t) => {
+  t.mock.method(globalThis, "fetch", async ({ port }: URL) =>
+    port === "1" ? new Response(null, { status: 503 }) : new Response(payload),
+  );
+  const timers = () => process.getActiveResourcesInfo().filter((kind) => kind === "Timeout").length;
+  for (const ports of [[1, 2], [1]]) {
+    const gateways = new Gateways(ports.map((port) => new Api(new URL(`http://127.0.0.1:${port}`))));
+    const before = timers();
+    await Promise.allSettled([gateways.get(commitment)]);
+    assert.ok(timers() <= before, `a timer is left with ${ports.length} gateways`);
+  }
+});
+
+test("Node's own limit on the wait for an answer ends no call", async (t) => {
+  // Each answer is held until that limit, which is shortened here, has ended a later plain `fetch`.
+  const slow = await serve(t, async ({ url }, response) => {
+    if (url === "/") return;
+    const error = await fetch(slow.base).catch((error) => error);
+    response.end(error.cause?.code === "UND_ERR_HEADERS_TIMEOUT" ? payload : "");
+  });
+  const key = Symbol.for("undici.globalDispatcher.1");
+  await fetch("data:,");
+  const usual = Reflect.get(globalThis, key);
+  Reflect.set(globalThis, key, new usual.constructor({ headersTimeout: 100 }));
+  t.after(() => Reflect.set(globalThis, key, usual));
+  assert.deepEqual(await slow.payload(commitment), payload);
+});

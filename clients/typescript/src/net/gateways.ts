@@ -101,6 +101,7 @@ export class Gateways {
       void callNext(0);
     }).finally(() => {
       clearTimeout(timer);
+      clearTimeout(silence);
       race.running.forEach((call) => call.end.abort());
       race.running.clear();
     });
