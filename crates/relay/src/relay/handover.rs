@@ -24,6 +24,9 @@ const SPARE: (Duration, Duration) = (Duration::from_mins(1), Duration::from_hour
 const BURIAL_PER_SLOT: Duration = Duration::from_millis(500);
 /// The bounds of that wait. Finality takes up to 19 minutes, unless Ethereum has lost it.
 const BURIAL: (Duration, Duration) = (Duration::from_secs(24), Duration::from_mins(25));
+/// How long a last look at the roots that are gone counts, and how much longer for each of them. That lets
+/// one look end, however many they are and though some requests fail.
+const LAST_LOOK_LASTS: (Duration, Duration) = (Duration::from_secs(30), Duration::from_secs(2));
 
 /// A handover that the gateway has served.
 pub(super) struct Hold {
@@ -34,6 +37,8 @@ pub(super) struct Hold {
     deadline: u64,
     /// How long it waits for another account's root to become final.
     burial: Duration,
+    /// When it last began to ask again for the roots that are gone.
+    last_look_at: Option<Instant>,
 }
 
 impl Relay<'_> {
@@ -76,6 +81,7 @@ impl Relay<'_> {
             first_slot,
             deadline,
             burial: (BURIAL_PER_SLOT * slots).clamp(BURIAL.0, BURIAL.1),
+            last_look_at: None,
         });
         Some(certificate)
     }
@@ -102,11 +108,14 @@ impl Relay<'_> {
         if self.outbox.is_waiting(item) || self.attempts_at(item).due_at > Some(Instant::now()) {
             return;
         }
-        let burial = self.holds[&view.newest.number].burial;
+        let burial = self.burial(view);
         let older = self.roots.older(view);
         let awaited =
             Vec::from_iter(older.filter(|&(slot, taken)| self.awaits(slot, taken, burial)));
         if is_last_call || (awaited.is_empty() && knows_older_roots) {
+            if !is_last_call && !self.take_last_look(view) {
+                return;
+            }
             let step = self.plan(item, &handover, self.handover_deadline(view)).await;
             self.take(view, item, step).await;
         } else if !knows_older_roots
@@ -118,6 +127,42 @@ impl Relay<'_> {
         } else {
             self.troubles.remove(&Concern::Item(item));
         }
+    }
+
+    /// How long the next handover waits for another account's root to become final.
+    ///
+    /// A chain may skip slot numbers, so a term can be far shorter than they suggest. The time from one expiry
+    /// to the next shows that. It takes two such steps, since a chain may change how long its terms stay valid.
+    fn burial(&self, view: &View) -> Duration {
+        let Hold { certificate, burial, .. } = &self.holds[&view.newest.number];
+        if let Subject::Handover(next) = certificate.subject
+            && let Some(previous) = self.roots.previous_expiry(view)
+            && (previous < view.newest.expiry && view.newest.expiry < next.expiry)
+        {
+            let term_s = (view.newest.expiry - previous).max(next.expiry - view.newest.expiry);
+            return (Duration::from_secs(term_s) / 4).clamp(BURIAL.0, *burial);
+        }
+        *burial
+    }
+
+    /// Has each older root that is gone asked for once more, and tells whether all have been. Such roots
+    /// are otherwise tried seldom, and the gateway's operator may have restored one since.
+    fn take_last_look(&mut self, view: &View) -> bool {
+        let older = self.roots.older(view).filter(|(_, taken)| taken.is_none());
+        let gone = Vec::from_iter(older.map(|(slot, _)| Item::Root(slot)));
+        let lasts = LAST_LOOK_LASTS.0 + LAST_LOOK_LASTS.1 * gone.len() as u32;
+        let hold = self.holds.get_mut(&view.newest.number).expect("a due handover has a hold");
+        hold.last_look_at.take_if(|at| at.elapsed() > lasts);
+        let began = *hold.last_look_at.get_or_insert_with(Instant::now);
+        let mut is_done = true;
+        for item in gone {
+            if let Some(attempts) = self.attempts.get_mut(&item)
+                && attempts.failed_at.is_some_and(|(_, last)| last < began)
+            {
+                (attempts.due_at, is_done) = (None, false);
+            }
+        }
+        is_done
     }
 
     /// Whether a handover should wait for the older root of `slot`.

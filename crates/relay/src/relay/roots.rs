@@ -88,6 +88,11 @@ impl Roots {
         }
     }
 
+    /// The expiry of the contract's previous term, if the gateway has served that.
+    pub fn previous_expiry(&self, view: &View) -> Option<u64> {
+        self.previous.filter(|span| Some(span.id) == view.previous).map(|span| span.expiry)
+    }
+
     fn want(&mut self, slots: impl IntoIterator<Item = u64>) {
         for slot in slots {
             self.slots.entry(slot).or_default();

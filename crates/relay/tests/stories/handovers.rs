@@ -312,3 +312,62 @@ fn an_outage_does_not_count_towards_the_hour_of_a_refused_root() {
         });
     }
 }
+
+#[test]
+fn a_root_that_was_gone_is_asked_for_once_more_before_the_handover() {
+    for is_held in [false, true] {
+        play(DAY_S, async |world| {
+            let slots = world.put_many(3);
+            world.state().gateway.missed.extend([slots[0], slots[1]]);
+            world.begin_term(1, DAY_S);
+            if is_held {
+                world.state().gateway.uncertified.insert(slots[2]);
+                world.begin_term(2, DAY_S);
+            }
+            world.start_relay(0);
+            pass(2 * 3600).await;
+            world.state().gateway.missed.remove(&slots[0]);
+            world.state().gateway.uncertified.clear();
+            if !is_held {
+                world.begin_term(2, DAY_S);
+            }
+            world.expect_within(6 * BLOCK_S, "the handover is in", || world.term() == 2).await;
+            assert_eq!(world.unsettled(), [slots[1]]);
+        });
+    }
+}
+
+#[test]
+fn skipped_slot_numbers_hold_no_handover_beyond_a_short_term() {
+    play(DAY_S, async |world| {
+        let mut relay = world.start_relay(0);
+        for term in 1..6 {
+            world.put();
+            pass(60).await;
+            world.state().gateway.next_slot += 3000;
+            world.begin_term(term, DAY_S);
+            relay.abort();
+            relay = world.start_relay(0);
+            world.expect_settled_within(4 * BLOCK_S).await;
+        }
+    });
+}
+
+#[test]
+fn a_handover_waits_for_finality_only_if_a_term_is_long() {
+    // One short step between expiries comes of a chain that shortens its terms' validity.
+    for (steps_s, waits) in [([DAY_S, 60], true), ([60, DAY_S], true), ([60, 60], false)] {
+        play(DAY_S, async |world| {
+            world.put();
+            world.begin_term(1, DAY_S + steps_s[0]);
+            let first = world.start_relay(0);
+            world.expect_settled_within(3 * BLOCK_S).await;
+            first.abort();
+            world.state().gateway.next_slot += 7200;
+            world.begin_term(2, DAY_S + steps_s[0] + steps_s[1]);
+            world.start_relay(1);
+            pass(300).await;
+            assert_eq!(world.term() == 1, waits, "with steps of {steps_s:?} s");
+        });
+    }
+}
