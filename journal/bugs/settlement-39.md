@@ -8,7 +8,7 @@
 
 **Test.** `nothing_is_valid_or_stored_while_a_served_contract_is_unlisted`.
 
-**Cost.** Nitro nodes stall until the operator lists that contract, or removes the note of a mistaken one. The error says so. A gateway without that note still believes its configuration, as in [settlement-32](settlement-32.md).
+**Cost.** Nitro nodes stall until the operator lists that contract, or removes the note of a mistaken one. The error says so. A gateway without that note still believes its configuration, which is [settlement-46](settlement-46.md).
 
 **Rejected.** To hold back only the blocks from before the change is unsafe, since `last_block` may then be set to a later one.
 

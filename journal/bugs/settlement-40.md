@@ -8,7 +8,7 @@
 
 **Test.** `each_slot_waits_for_an_hour_of_failures`, which covers the timer alone.
 
-**Cost.** A root is shut out if only a source has its certificate, and that is down for over an hour and until the handover. A restarted gateway begins the hour again.
+**Cost.** A root is shut out if only a source has its certificate, and that is down for over an hour and until the handover, which is [settlement-45](settlement-45.md). A restarted gateway begins the hour again.
 
 **Rejected.** To take a false answer for a lack helps little, since a liar can as well stay silent.
 

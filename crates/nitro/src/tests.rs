@@ -445,6 +445,16 @@ async fn nothing_is_valid_or_stored_while_a_served_contract_is_unlisted() {
 }
 
 #[tokio::test]
+#[ignore = "known bug settlement-46: BROKEN: a batch that was valid is called invalid"]
+async fn a_gateway_without_notes_empties_no_batch_of_an_unlisted_contract() {
+    let certificate = NitroCertificate { anchor: [2; 32], proof: proof() };
+    let old = Contract { earlier: Some(Vec::new()), ..settled().contract() };
+    assert_eq!(old.judge(&certificate, [9; 32]).await, Ok(true));
+    let judged = Contract { address: Hex([3; 20]), ..old }.judge(&certificate, [9; 32]).await;
+    assert!(judged != Ok(false), "BROKEN: a batch that was valid is called invalid");
+}
+
+#[tokio::test]
 async fn a_batch_whose_last_read_would_be_empty_goes_to_ethereum() {
     for (length, is_provable) in [(63, true), (64, false), (65, true)] {
         // Nitro's byte for Brotli, the header of a block that is not compressed, that block, and an empty last one.

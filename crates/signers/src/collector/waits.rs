@@ -53,4 +53,14 @@ mod tests {
         sleep(Duration::from_hours(2)).await;
         assert!(waits.goes_on(8), "the source may have been up in between");
     }
+
+    #[tokio::test(start_paused = true)]
+    #[ignore = "known bug settlement-45: BROKEN: a root is called gone that a source may still have"]
+    async fn a_source_that_is_down_for_two_hours_is_waited_for() {
+        let mut waits = Waits::default();
+        for _ in 0..=6 {
+            assert!(waits.goes_on(7), "BROKEN: a root is called gone that a source may still have");
+            sleep(Duration::from_mins(20)).await;
+        }
+    }
 }
