@@ -4,6 +4,8 @@
 //! and how false listings are found out.
 //! Everybody who works on one [`Blob`] shares each read and each write.
 
+mod pointers;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
@@ -229,8 +231,9 @@ impl Blob {
         if needs_table && !is_noted {
             self.note_table().await?;
         }
-        let pointers =
-            stream::iter(owed).map(|(digest, bytes)| self.restore_pointer(digest, bytes));
+        let pointers = stream::iter(owed).map(|(digest, bytes)| {
+            self.restore_pointer(digest, bytes, receipts.contains(&Receipt::Payload(digest)))
+        });
         pointers.buffer_unordered(4 * AT_ONCE).try_collect::<()>().await?;
         Ok(bytes)
     }
@@ -367,20 +370,6 @@ impl Blob {
         });
         votes.extend(verify.await);
         Some(votes.into_iter().collect())
-    }
-
-    /// Makes `digest` lead to this slot, unless it leads to another or the table has lied.
-    async fn restore_pointer(&self, digest: Digest, bytes: Range<usize>) -> Result<()> {
-        let archive = &self.ledger.archive;
-        if self.if_sound(|| archive.slot_of(digest)).await?.is_some() {
-            return Ok(());
-        }
-        self.fetch(self.listing().segments_of(&bytes).collect()).await?;
-        if self.digest_of(&bytes).await? == digest {
-            archive.put_slot_of(digest, self.record.slot()).await?;
-            self.has_written.store(true, Ordering::Relaxed);
-        }
-        Ok(())
     }
 
     /// Does `read`, and turns an object that needs mending into `None`.

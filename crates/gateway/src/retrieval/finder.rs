@@ -205,10 +205,12 @@ impl Finder {
                 outcome => return outcome,
             },
             None => match self.ledger.archive.slot_of(query.digest).await {
-                Ok(slot) => self.try_slot(slot, query).await.map_err(|refusal| match refusal {
-                    GetRefusal::Unknown => ArchiveError::Damaged.into(),
-                    refusal => refusal,
-                }),
+                Ok(slot) => match self.try_slot(slot, query).await {
+                    Err(GetRefusal::Unknown) => {
+                        return self.search_past_pointer(query, horizon).await;
+                    }
+                    outcome => outcome,
+                },
                 Err(ArchiveError::Missing) => Err(GetRefusal::Unknown),
                 Err(error) => Err(error.into()),
             },
@@ -216,6 +218,18 @@ impl Finder {
         match first {
             Ok(found) => Ok(found),
             Err(refusal) => self.search(query, horizon, refusal).await,
+        }
+    }
+
+    /// Searches the whole ledger for a payload whose pointer has led nowhere, and still rules out a 404.
+    async fn search_past_pointer(
+        &self,
+        query: &Query<'_>,
+        horizon: &mut Horizon<'_>,
+    ) -> Result<Found> {
+        match Box::pin(self.search(query, horizon, GetRefusal::Unknown)).await {
+            Err(GetRefusal::Unknown) => Err(ArchiveError::Damaged.into()),
+            outcome => outcome,
         }
     }
 

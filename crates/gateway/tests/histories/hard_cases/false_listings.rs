@@ -102,3 +102,52 @@ async fn a_wrong_place_in_a_slot_whose_record_is_being_written_waits_for_its_404
     let name = Commitment::Generic(place, payload.digest);
     assert_eq!(tokio::join!(running.gateway.finder.get(&name), mend).0, Err(GetRefusal::Unknown));
 }
+
+/// Has the digest of a batch lead to a slot that lists it falsely, as when that slot's record is
+/// replaced while the batch has no pointer.
+async fn lead_astray(world: &World, running: &Running) {
+    let slot = world.list(&Payload { bytes: "forged".into(), ..batch() }, 1).await;
+    running.gateway.ledger.archive.put_slot_of(batch().digest, slot).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_confirmed_put_takes_its_digest_back_from_a_false_listing() {
+    for everything in [false, true] {
+        let world = World::new().await;
+        let running = world.start(&Shelf::new(), Setup { everything, ..USUAL });
+        let slot = running.put(&batch()).await.slot;
+        lead_astray(&world, &running).await;
+        sleep(OVER_AN_HOUR).await;
+        assert_eq!(running.gateway.keeper.slots_listing(batch().digest).await, Ok(vec![slot]));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_digest_that_was_put_twice_stays_with_its_later_slot() {
+    for lost in ["kept", "blobs"] {
+        let (world, shelf) = (World::new().await, Shelf::new());
+        let running = world.start(&shelf, USUAL);
+        let first = running.put(&batch()).await.slot;
+        sleep(OVER_AN_HOUR).await;
+        let second = running.put(&batch()).await.slot;
+        assert!(first < second, "set-up");
+        drop(running);
+        sleep(OVER_AN_HOUR).await;
+        shelf.remove_all(&format!("{lost}/{second}/"));
+        let running = world.start(&shelf, USUAL);
+        sleep(RETENTION).await;
+        assert_eq!(running.gateway.keeper.archived_slot(batch().digest).await, Ok(Some(second)));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_get_that_is_led_to_a_false_listing_waits_for_the_ledger_to_load() {
+    let (world, shelf) = (World::new().await, Shelf::new());
+    let setup = Setup { everything: true, volume_slots: 4, ..USUAL };
+    let running = world.start(&shelf, setup);
+    world.list(&batch(), 1).await;
+    lead_astray(&world, &running).await;
+    sleep(OVER_AN_HOUR).await;
+    drop(running);
+    assert_eq!(world.start(&shelf, setup).get(batch().digest).await, Ok(batch().bytes));
+}
