@@ -43,7 +43,7 @@ use tokio::time::{sleep, timeout};
 use self::files::Folder;
 pub(crate) use self::files::{DRAFT, Files};
 #[cfg(test)]
-pub(crate) use self::memory::Memory;
+pub(crate) use self::memory::{Memory, WayBack};
 
 /// The file that shows whose notes these are, and whether they are a copy. bb811bb2 wrote none.
 pub(crate) const STAMP: &str = "stamp";

@@ -19,7 +19,13 @@ pub(crate) struct Memory {
     gate: Mutex<Option<(usize, Arc<Barrier>)>>,
 }
 
+/// A way in which files go back to a copy.
+pub(crate) type WayBack = fn(&Memory, BTreeMap<String, Vec<u8>>);
+
 impl Memory {
+    /// The way back that a gateway can notice, and the one that it cannot.
+    pub const WAYS_BACK: [WayBack; 2] = [Self::restore, Self::roll_back];
+
     pub fn copy(&self) -> BTreeMap<String, Vec<u8>> {
         self.files.lock().clone()
     }

@@ -3,6 +3,8 @@
 //! The archive may be a backup then, and nothing shows which payloads were confirmed after it was made.
 //! So all payloads of the slots that began before the loss are copied, while custodians still have them.
 
+use std::time::Duration;
+
 use larkspur_wire::Time;
 use tokio::time::sleep;
 
@@ -43,13 +45,17 @@ impl Keeper {
     }
 
     /// Whether no gateway was running on the archive when this one `joined`, though one had confirmed a
-    /// put into it. This returns only if this run has had to write the record of a slot well before that.
+    /// put into it. This returns only if this run has had to write the record of a slot that was decided
+    /// well before that.
     pub(crate) async fn was_unattended(&self, joined: Time) -> bool {
         let (mut catalogue, slot) =
             (self.ledger.catalogue.subscribe(), self.ledger.timing().slot());
+        // A client that is catching up makes the chain seem later than it is, so the least lag counts.
+        let mut least_lag = self.ledger.timing().custody();
         let unrecorded = loop {
             let written = catalogue.borrow_and_update().oldest_written;
-            match written.filter(|(_, start)| *start + 2 * slot < joined) {
+            least_lag = least_lag.min(self.lag_of_decisions().unwrap_or(least_lag));
+            match written.filter(|(_, start)| *start + least_lag.max(slot) + slot < joined) {
                 Some((unrecorded, _)) => break unrecorded,
                 None => catalogue.changed().await.expect("the ledger is a sender"),
             }
@@ -60,6 +66,14 @@ impl Keeper {
                 Err(_) => sleep(slot).await,
             }
         }
+    }
+
+    /// How long before the latest announced slot the latest decided one began.
+    fn lag_of_decisions(&self) -> Option<Duration> {
+        self.ledger.state.read(|snapshot| {
+            let announced = snapshot.schedule.slots.values().next_back()?.start;
+            Some(announced.since(snapshot.decisions.latest()?.info.start))
+        })
     }
 
     fn is_salvaged(&self, slot: u64) -> bool {

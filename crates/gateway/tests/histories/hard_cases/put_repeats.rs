@@ -14,18 +14,20 @@ fn other() -> Payload {
 
 #[tokio::test(start_paused = true)]
 async fn a_restored_folder_does_not_publish_a_put_again() {
-    cov_mark::check!(recalled_put_has_ended);
-    let (world, shelf, files) = world_and_files().await;
-    world.start_untold(&shelf, USUAL).queue(&batch()).await;
-    let (copy, running) = (files.copy(), world.start(&shelf, USUAL));
-    sleep(Duration::from_mins(40)).await;
-    let published = running.status(&batch()).await;
-    drop(running);
-    files.restore(copy);
-    let running = world.start(&shelf, USUAL);
-    assert_eq!(running.status(&batch()).await, published);
-    sleep(4 * SLOT).await;
-    assert_eq!(world.chain.truth().published[&batch().digest], 1);
+    for go_back in Memory::WAYS_BACK {
+        cov_mark::check!(recalled_put_has_ended);
+        let (world, shelf, files) = world_and_files().await;
+        world.start_untold(&shelf, USUAL).queue(&batch()).await;
+        let (copy, running) = (files.copy(), world.start(&shelf, USUAL));
+        sleep(Duration::from_mins(40)).await;
+        let published = running.status(&batch()).await;
+        drop(running);
+        go_back(&files, copy);
+        let running = world.start(&shelf, USUAL);
+        assert_eq!(running.status(&batch()).await, published);
+        sleep(4 * SLOT).await;
+        assert_eq!(world.chain.truth().published[&batch().digest], 1);
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -128,19 +130,25 @@ async fn a_damaged_outcome_is_repaired_whether_or_not_anybody_asks() {
 
 #[tokio::test(start_paused = true)]
 async fn an_unmounted_archive_denies_no_durable_put() {
-    let (world, shelf, files) = world_and_files().await;
-    let running = world.start(&shelf, USUAL);
-    running.queue(&batch()).await;
-    sleep(2 * SLOT).await;
-    drop(running);
-    // Another gateway on that archive would have no note of the outcome.
-    files.restore(
-        files.copy().into_iter().filter(|(name, _)| !name.starts_with("outcomes/")).collect(),
-    );
-    shelf.disk.lock().objects.clear();
-    let running = world.start(&shelf, USUAL);
-    assert_eq!(running.gateway.status(batch().id()).await, Err(PutRefusal::NoArchive));
-    assert_eq!(running.gateway.put_durably(&client(0), other()).await, Err(PutRefusal::NoArchive));
+    for go_back in Memory::WAYS_BACK {
+        let (world, shelf, files) = world_and_files().await;
+        let running = world.start(&shelf, USUAL);
+        running.queue(&batch()).await;
+        sleep(2 * SLOT).await;
+        drop(running);
+        // Another gateway on that archive would have no note of the outcome.
+        go_back(
+            &files,
+            files.copy().into_iter().filter(|(name, _)| !name.starts_with("outcomes/")).collect(),
+        );
+        shelf.disk.lock().objects.clear();
+        let running = world.start(&shelf, USUAL);
+        assert_eq!(running.gateway.status(batch().id()).await, Err(PutRefusal::NoArchive));
+        assert_eq!(
+            running.gateway.put_durably(&client(0), other()).await,
+            Err(PutRefusal::NoArchive)
+        );
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -241,23 +249,25 @@ async fn a_queued_put_outlasts_its_data_dir() {
 
 #[tokio::test(start_paused = true)]
 async fn a_folder_from_amid_a_slots_offers_leads_to_no_second_copy() {
-    for is_control in [true, false] {
-        let (world, shelf, files) = world_and_files().await;
-        let late = Setup { decisions_late: 2 * SLOT, ..USUAL };
-        let running = world.start(&shelf, late);
-        sleep(5 * SLOT).await;
-        assert!(timeout(SECOND, running.put(&other())).await.is_err());
-        let copy = files.copy();
-        assert!(timeout(SECOND, running.put(&batch())).await.is_err());
-        drop(running);
-        if !is_control {
-            files.restore(copy);
+    for go_back in Memory::WAYS_BACK {
+        for is_control in [true, false] {
+            let (world, shelf, files) = world_and_files().await;
+            let late = Setup { decisions_late: 2 * SLOT, ..USUAL };
+            let running = world.start(&shelf, late);
+            sleep(5 * SLOT).await;
+            assert!(timeout(SECOND, running.put(&other())).await.is_err());
+            let copy = files.copy();
+            assert!(timeout(SECOND, running.put(&batch())).await.is_err());
+            drop(running);
+            if !is_control {
+                go_back(&files, copy);
+            }
+            let running = world.start(&shelf, late);
+            sleep(SLOT).await;
+            running.put(&batch()).await;
+            sleep(3 * SLOT).await;
+            let copies = world.chain.truth().published[&batch().digest];
+            demand(is_control, copies == 1, format!("it has {copies} copies"));
         }
-        let running = world.start(&shelf, late);
-        sleep(SLOT).await;
-        running.put(&batch()).await;
-        sleep(3 * SLOT).await;
-        let copies = world.chain.truth().published[&batch().digest];
-        demand(is_control, copies == 1, format!("it has {copies} copies"));
     }
 }

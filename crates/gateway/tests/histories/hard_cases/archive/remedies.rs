@@ -19,7 +19,7 @@ async fn published_durably(world: &World, shelf: &Arc<Shelf>) -> u64 {
 fn remove_payloads(shelf: &Shelf, files: &Memory, slot: u64) {
     ["blobs", "kept"].iter().for_each(|folder| shelf.remove_all(&format!("{folder}/{slot}/")));
     let note = format!("receipts/{slot}");
-    files.restore(files.copy().into_iter().filter(|(name, _)| *name != note).collect());
+    files.roll_back(files.copy().into_iter().filter(|(name, _)| *name != note).collect());
 }
 
 /// A gateway whose operator has removed the false record by which a durable put was published.

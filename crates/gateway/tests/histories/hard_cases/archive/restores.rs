@@ -1,10 +1,9 @@
 //! A `data_dir` that is lost or goes back, alone or together with its archive.
 
-use std::collections::BTreeMap;
-
 use super::super::notes::world_and_files;
 use super::*;
 use crate::PutStatus;
+use crate::notebook::WayBack;
 
 fn later() -> Payload {
     Payload::new("a later batch".into())
@@ -12,19 +11,21 @@ fn later() -> Payload {
 
 #[tokio::test(start_paused = true)]
 async fn an_offer_made_just_after_a_backup_is_not_denied() {
-    let (world, shelf, files) = world_and_files().await;
-    let running = world.start(&shelf, USUAL);
-    assert!(timeout(SECOND, running.put(&batch())).await.is_err());
-    let backup = files.copy();
-    assert!(timeout(SECOND, running.put(&later())).await.is_err());
-    drop(running);
-    files.restore(backup);
-    let running = world.start(&shelf, USUAL);
-    sleep(SECOND).await;
-    assert!(running.gateway.may_yet_publish(later().digest));
-    sleep(3 * SLOT).await;
-    assert_eq!(world.chain.truth().published[&later().digest], 1);
-    assert!(!running.gateway.may_yet_publish(NEVER_PUT));
+    for go_back in Memory::WAYS_BACK {
+        let (world, shelf, files) = world_and_files().await;
+        let running = world.start(&shelf, USUAL);
+        assert!(timeout(SECOND, running.put(&batch())).await.is_err());
+        let backup = files.copy();
+        assert!(timeout(SECOND, running.put(&later())).await.is_err());
+        drop(running);
+        go_back(&files, backup);
+        let running = world.start(&shelf, USUAL);
+        sleep(SECOND).await;
+        assert!(running.gateway.may_yet_publish(later().digest));
+        sleep(3 * SLOT).await;
+        assert_eq!(world.chain.truth().published[&later().digest], 1);
+        assert!(!running.gateway.may_yet_publish(NEVER_PUT));
+    }
 }
 
 /// A backup that `is_torn` has copied the ledger later than the payloads and their receipts.
@@ -84,7 +85,7 @@ async fn a_put_that_snapshots_of_both_folders_lack_is_saved_or_reported() {
     go_back_with_both_folders(Memory::roll_back).await;
 }
 
-async fn go_back_with_both_folders(go_back: fn(&Memory, BTreeMap<String, Vec<u8>>)) {
+async fn go_back_with_both_folders(go_back: WayBack) {
     for is_control in [true, false] {
         let (world, shelf, files) = world_and_files().await;
         let running = world.start(&shelf, USUAL);
@@ -146,6 +147,42 @@ async fn a_gateway_that_begins_or_joins_an_archive_keeps_no_blob_whole() {
     let _joined = world.start(&joiner, USUAL);
     sleep(10 * SLOT).await;
     assert!(!joiner.disk.lock().objects.keys().any(|name| name.ends_with("/all")));
+}
+
+/// Whether a new gateway keeps blobs whole, on an archive whose first gateway stopped `idle` before.
+async fn does_a_joiner_keep_blobs_whole(setup: Setup, idle: Duration) -> bool {
+    let (world, first, joiner) =
+        (World::new().await, Shelf::with_data_dir(), Shelf::with_data_dir());
+    let running = world.start(&first, setup);
+    running.queue(&batch()).await;
+    world.list(&later(), 12).await;
+    assert!(matches!(running.status(&batch()).await, Some(PutStatus::Published(_))), "set-up");
+    joiner.disk.lock().objects = first.disk.lock().objects.clone();
+    // Here all gateways have one key.
+    joiner.remove_all("puts/offered/");
+    sleep(idle).await;
+    let _joined = world.start(&joiner, setup);
+    sleep(10 * SLOT).await;
+    joiner.disk.lock().objects.keys().any(|name| name.ends_with("/all"))
+}
+
+#[tokio::test(start_paused = true)]
+async fn late_decisions_neither_feign_nor_hide_an_unattended_archive() {
+    for slots_late in [0, 1, 3, 4] {
+        let setup = Setup { decisions_late: slots_late * SLOT, ..USUAL };
+        assert!(does_a_joiner_keep_blobs_whole(setup, 5 * SLOT).await, "{slots_late} late");
+        assert!(!does_a_joiner_keep_blobs_whole(setup, Duration::ZERO).await, "{slots_late} late");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "known bug archive-48: BROKEN: a standby keeps blobs whole"]
+async fn decisions_in_epochs_feign_no_unattended_archive() {
+    for (is_control, epoch_slots) in [(true, 1), (false, 8)] {
+        let setup = Setup { epoch_slots, ..USUAL };
+        let keeps_whole = does_a_joiner_keep_blobs_whole(setup, Duration::ZERO).await;
+        demand(is_control, !keeps_whole, "a standby keeps blobs whole");
+    }
 }
 
 /// The backup has copied `puts/` later than the payloads and their receipts.
@@ -213,22 +250,25 @@ async fn a_repair_that_was_cut_short_denies_no_outcome() {
 
 #[tokio::test(start_paused = true)]
 async fn outcomes_from_before_an_upgrade_outlast_a_restore() {
-    let (world, shelf, files) = world_and_files().await;
-    let running = world.start(&shelf, USUAL);
-    sleep(SLOT).await;
-    let backup = shelf.disk.lock().objects.clone();
-    running.queue(&batch()).await;
-    sleep(3 * SLOT).await;
-    let published = running.status(&batch()).await;
-    drop(running);
-    files.restore(
-        files.copy().into_iter().filter(|(name, _)| !name.starts_with("outcomes")).collect(),
-    );
-    let upgraded = world.start(&shelf, USUAL);
-    sleep(2 * SLOT).await;
-    drop(upgraded);
-    shelf.disk.lock().objects = backup;
-    assert_eq!(world.start(&shelf, USUAL).status(&batch()).await, published);
+    for go_back in Memory::WAYS_BACK {
+        let (world, shelf, files) = world_and_files().await;
+        let running = world.start(&shelf, USUAL);
+        sleep(SLOT).await;
+        let backup = shelf.disk.lock().objects.clone();
+        running.queue(&batch()).await;
+        sleep(3 * SLOT).await;
+        let published = running.status(&batch()).await;
+        drop(running);
+        go_back(
+            &files,
+            files.copy().into_iter().filter(|(name, _)| !name.starts_with("outcomes")).collect(),
+        );
+        let upgraded = world.start(&shelf, USUAL);
+        sleep(2 * SLOT).await;
+        drop(upgraded);
+        shelf.disk.lock().objects = backup;
+        assert_eq!(world.start(&shelf, USUAL).status(&batch()).await, published);
+    }
 }
 
 #[tokio::test(start_paused = true)]
