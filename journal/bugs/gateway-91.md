@@ -8,7 +8,7 @@
 
 If it is the record that is false, its slot may be the skipped one, and the gateway cannot tell the two cases apart. So the example client now answers a skipped number with the next decision. To name only slots that the client has named lost by argument: each round would go through every decision since the dispute.
 
-**Test.** `an_old_dispute_on_a_skipped_number_asks_for_a_real_slot`.
+**Test.** `an_old_dispute_on_a_skipped_number_asks_for_a_real_slot`. The case of the false record stays open, and `an_old_dispute_with_a_false_record_asks_for_a_real_slot` is marked.
 
 **Cost.** One look in the archive for each old dispute in each run, and up to a slot before the client is asked.
 

@@ -15,6 +15,6 @@ Some gets of what was never published get 503 and not 404 until the chain has sp
 
 **Rejected.** To let each validator set name its timing changes the protocol and every consensus client. To excuse early announcements would hide a slow clock.
 
-**Test.** `shorter_slots_by_the_manual`, which now follows the new words with all processes and a put, and `puts_go_on_while_the_chain_has_yet_to_shorten_its_slots` in `crates/gateway`. Both failed before.
+**Test.** `shorter_slots_by_the_manual`, which now follows the new words with all processes and a put, and `puts_go_on_while_the_chain_has_yet_to_shorten_its_slots` in `crates/gateway`. Both failed before. The old order stays open, and `a_node_that_gets_shorter_slots_before_its_chain_does_not_blame_its_clock` in `crates/chain-view` is marked.
 
 **Found by.** Three testers, on real processes.

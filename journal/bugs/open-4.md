@@ -8,7 +8,7 @@
 
 A term that had expired before the gateway was told of it stayed unknown, since it was dropped before it could be archived. It is now archived like any other, and the guide has the consensus client post such terms, as it does old decisions. A client that does not still leaves those proofs at 425 or 410. No source can stand in for it: anybody can make up a term, even one that hands over to a true one.
 
-**Test.** The cases `settlement_from_sources`, `settlement_objects` and `settlement_of_an_unknown_term`. The last used to withhold a term that had not expired, which no sound gateway can pass. Its term now really expires, and is then posted.
+**Test.** The cases `settlement_from_sources`, `settlement_objects` and `settlement_of_an_unknown_term`. The last used to withhold a term that had not expired, which no sound gateway can pass. Its term now really expires, and is then posted. The case `settlement_of_an_unposted_term`, whose client posts no expired term, is marked.
 
 **Cost.** Each request for something that is lacking goes on to the sources. A silent source delays a 425 by 2.5 s, and other refusals by 10 s. With sources, the proof of an unknown Keccak commitment first makes a get.
 

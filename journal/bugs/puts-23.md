@@ -10,9 +10,9 @@
 
 **Fix.** A check of a confirmed put takes the pointer back, unless the other slot has a put's receipt for it, or its bytes. A get whose pointer leads nowhere waits for the ledger like any other, and still never says 404.
 
-**Not covered.** A payload that is only kept by `everything` or `namespaces` keeps such a pointer. Gets find it by the index. By reading, its settlement proof needs the generic commitment after its hour. To test every such pointer would let a builder make each check read from 2,048 other blobs.
+**Not covered.** A payload that is only kept by `everything` or `namespaces` keeps such a pointer. Gets find it by the index. After its hour, a settlement proof is sought only in the false slot (simulated), so it needs the generic commitment. To test every such pointer would let a builder make each check read from 2,048 other blobs.
 
-**Test.** `a_confirmed_put_takes_its_digest_back_from_a_false_listing` and `a_get_that_is_led_to_a_false_listing_waits_for_the_ledger_to_load`. `a_digest_that_was_put_twice_stays_with_its_later_slot` guards the pointers that are right.
+**Test.** `a_confirmed_put_takes_its_digest_back_from_a_false_listing` and `a_get_that_is_led_to_a_false_listing_waits_for_the_ledger_to_load`. `a_digest_that_was_put_twice_stays_with_its_later_slot` guards the pointers that are right. `a_payload_that_is_kept_with_no_put_takes_its_digest_back_from_a_false_listing` is marked.
 
 **Cost.** Each check reads one more receipt for a payload that was put again in another slot. The 503 for an unpublished digest with a pointer takes as long as a 404.
 

@@ -1,5 +1,5 @@
 use larkspur_store::RandomnessMark;
-use larkspur_wire::{NOTICE, RETENTION, Reason, SLOT, SlotInfo, Validator};
+use larkspur_wire::{NOTICE, RETENTION, Reason, SLOT, SlotInfo, Timing, Validator};
 
 use super::*;
 use crate::log_copy::Untellable;
@@ -66,6 +66,25 @@ fn a_clock_that_is_behind_shows_in_two_announcements_and_is_cleared_by_one() {
         state.read(|snapshot| snapshot.schedule.is_clock_behind())
     });
     assert_eq!(seems_behind, [false, false, true, false]);
+}
+
+/// bb811bb2 documents that every process gets the shorter slots while the chain still has its old
+/// notice. A node whose clock seems behind is not ready.
+#[test]
+#[ignore = "known bug health-5: BROKEN: the old notice is taken for a slow clock"]
+fn a_node_that_gets_shorter_slots_before_its_chain_does_not_blame_its_clock() {
+    let timing = Timing::new(6000, 4000, Some(2000), 3600).unwrap();
+    let seems_behind = |notice: Duration| {
+        let mut state = NodeState::new(timing);
+        for number in 1..5 {
+            let start = Time(0) + SLOT * number;
+            let info = SlotInfo { timing, ..slot(number.into(), start) };
+            state.input(start - notice, &Input::Slot(info.into()));
+        }
+        state.read(|snapshot| snapshot.schedule.is_clock_behind())
+    };
+    assert!(!seems_behind(timing.notice()), "the control failed");
+    assert!(!seems_behind(NOTICE), "BROKEN: the old notice is taken for a slow clock");
 }
 
 #[tokio::test(start_paused = true)]

@@ -151,3 +151,24 @@ async fn a_get_that_is_led_to_a_false_listing_waits_for_the_ledger_to_load() {
     drop(running);
     assert_eq!(world.start(&shelf, setup).get(batch().digest).await, Ok(batch().bytes));
 }
+
+/// A settlement proof of a Keccak commitment is looked for in these slots and no others.
+#[tokio::test(start_paused = true)]
+#[ignore = "known bug puts-23: BROKEN: a proof is sought only in"]
+async fn a_payload_that_is_kept_with_no_put_takes_its_digest_back_from_a_false_listing() {
+    for is_control in [true, false] {
+        let world = World::new().await;
+        let running = world.start(&Shelf::new(), Setup { everything: true, ..USUAL });
+        let (slot, digest) = (world.list(&batch(), 1).await, batch().digest);
+        sleep(2 * SLOT).await;
+        if !is_control {
+            lead_astray(&world, &running).await;
+        }
+        sleep(2 * OVER_AN_HOUR).await;
+        assert_eq!(running.get(digest).await, Ok(batch().bytes), "set-up");
+        let mut sought = running.gateway.ledger.archive.earlier_slots_of(digest).await.unwrap();
+        sought.extend(running.gateway.keeper.slots_listing(digest).await.unwrap());
+        let figure = format!("a proof is sought only in {sought:?}, and not in slot {slot}");
+        demand(is_control, sought.contains(&slot), figure);
+    }
+}

@@ -402,3 +402,33 @@ async fn an_old_dispute_on_a_skipped_number_asks_for_a_real_slot() {
     assert_eq!(running.insist(&unknown).await, Err(GetRefusal::Unknown));
     assert_eq!(running.gateway.ledger.wanted_history(), None);
 }
+
+/// The chain has the slots 0, 1 and 4. A false record says that it skipped from 0 to `false_slot`.
+#[tokio::test(start_paused = true)]
+#[ignore = "known bug gateway-91: BROKEN: the client is asked for Some(3)"]
+async fn an_old_dispute_with_a_false_record_asks_for_a_real_slot() {
+    for (is_control, false_slot) in [(true, 4), (false, 3)] {
+        let (chain, shelf) = (Chain::new(None), Shelf::new());
+        for skipped in [0, 0, 2] {
+            chain.announce(skipped);
+            sleep(NOTICE).await;
+            chain.decide(None);
+            sleep(SLOT - NOTICE).await;
+        }
+        let [first, truth, last] = [0, 1, 2].map(|at| chain.truth().decisions[at].0.clone());
+        let info = Arc::new(larkspur_wire::SlotInfo { slot: false_slot, ..(*last.info).clone() });
+        let lie = Arc::new(Decision { info, previous: Some(0), accepted: None });
+        let world = World::resume(chain, Arc::default());
+        let misled = world.start_untold(&shelf, USUAL);
+        assert!(tell(&misled.gateway, &first).await && tell(&misled.gateway, &lie).await, "set-up");
+        sleep(SLOT).await;
+        drop(misled);
+        assert!(!tell(&world.start_untold(&shelf, USUAL).gateway, &truth).await, "set-up");
+        sleep(OVER_AN_HOUR).await;
+        let running = world.start(&shelf, USUAL);
+        sleep(10 * SLOT).await;
+        let asked = running.gateway.ledger.wanted_history();
+        let figure = format!("the client is asked for {asked:?}");
+        demand(is_control, matches!(asked, Some(1 | 4)), figure);
+    }
+}
