@@ -33,7 +33,8 @@ A start copies back the files that `data_dir` lacks, and then goes on as from an
 ## What it does not cover
 
 - The key is lost with `data_dir`, or the archive goes back to before the put as well.
-- The archive is restored and `data_dir` is lost. Puts that were queued in the backup are then offered, even if they had ended since, because nothing that is left says so.
+- The archive is restored and `data_dir` is lost. Puts that were queued in the backup and are under 55 minutes old are then offered, even if they had failed since, because nothing that is left says so ([puts-31](bugs/puts-31.md)). Older ones fail ([puts-24](bugs/puts-24.md)).
+- The archive is mounted late ([puts-28](bugs/puts-28.md)), the S3 client's retries hide a late write ([puts-29](bugs/puts-29.md)), or a cell stays unreadable ([puts-32](bugs/puts-32.md)).
 - Two gateways have one key, against the manual. One that starts also offers the other's queue, and they overwrite each other's cells.
 
 ## Cost

@@ -11,6 +11,7 @@ use std::time::Duration;
 use larkspur_rollup::bundle::{Digest, Payload};
 use larkspur_rollup::commitment::Place;
 use larkspur_rollup::namespace::PutId;
+use larkspur_wire::Time;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::gateway::Gateway;
@@ -30,6 +31,8 @@ const FIRST_DECISION_SLOTS: u32 = 2;
 const GAP_OUTGROWN_AFTER: Duration = Duration::from_secs(10);
 /// How many records are read or made side by side, in about the time of one.
 const FEW_RECORDS: u64 = 16;
+/// How long a put with no trail waits for records from before the last half hour.
+const OLD_RECORDS_WAIT: Duration = Duration::from_mins(5);
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 
 /// The slots that hold puts up.
@@ -118,6 +121,22 @@ impl Gateway {
         *behind_since = is_behind.then(|| behind_since.unwrap_or_else(Instant::now));
         gaps.retain(|_, (seen, _)| seen.elapsed() < 2 * REPEATS_WITHIN);
         unreadable.retain(|_, since| is_sound && since.elapsed() < 2 * REPEATS_WITHIN);
+    }
+
+    /// Waits for the ledger to show every slot since `time`, if that is longer ago than
+    /// [`Self::find_copy`] waits for. A durable put whose trail is lost may be in any of them.
+    pub(crate) async fn see_back_to(&self, time: Time) {
+        let age = || (self.clock)().since(time);
+        if age() < REPEATS_WITHIN {
+            return;
+        }
+        self.state.wait_for(|snapshot| snapshot.decisions.latest().map(drop)).await;
+        let give_up = Instant::now() + OLD_RECORDS_WAIT;
+        let is_seen =
+            |last| self.sees_up_to(Some(last)) && self.keeper.unseen_runs(last, age()).is_empty();
+        while Instant::now() < give_up && !self.ledger.latest_decided().is_some_and(is_seen) {
+            sleep(RETRY_AFTER).await;
+        }
     }
 
     /// Waits until the ledger lists `id`, or shows all that has been decided so far. Gives the slot that lists it.

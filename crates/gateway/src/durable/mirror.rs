@@ -11,16 +11,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures_util::future::join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use larkspur_objects::lane::REQUESTS_MAX;
-use larkspur_wire::PublicKey;
+use larkspur_wire::{PublicKey, Time};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::task::insist;
 use crate::refusal::PutRefusal;
@@ -43,6 +43,13 @@ const REST: Duration = Duration::from_secs(2);
 const REST_AFTER_FAILURE: Duration = Duration::from_hours(1);
 /// The pause after the check of each cell.
 const CHECK_PAUSE: Duration = Duration::from_secs(1);
+/// How long a run waits for cells that cannot be read, before it takes them for lost.
+const UNREADABLE_MAX: Duration = Duration::from_mins(5);
+/// How much of a slot's custody must be left, for a starting gateway to look for its puts there.
+const SEARCH_TIME: Duration = Duration::from_mins(5);
+/// The cause for a put that only the archive has, and whose slots can no longer be searched.
+const TOO_OLD: &str = "the gateway lost its `data_dir`, and the archive's copy is too old to offer \
+                       again; it may have been published";
 
 /// One run's access to the mirror of its gateway's key.
 pub(crate) struct Mirror {
@@ -54,6 +61,8 @@ pub(crate) struct Mirror {
     counting: tokio::sync::Mutex<()>,
     /// Held while files are brought back.
     restoring: tokio::sync::Mutex<()>,
+    /// When this run first found a cell unreadable.
+    unreadable_since: OnceLock<Instant>,
 }
 
 #[derive(Default)]
@@ -63,6 +72,8 @@ struct State {
     /// The free cells below `next`. All from there on are free too.
     free: BTreeSet<u64>,
     next: u64,
+    /// How often this run has raised the count of cells, and to what it did last.
+    raised: (u64, u64),
     /// What the note [`ENDED`] says.
     ended: Option<RangeInclusive<u64>>,
 }
@@ -85,8 +96,9 @@ struct Progress {
 
 impl Mirror {
     pub fn new(ledger: Arc<Ledger>, key: PublicKey) -> Self {
-        let (state, counting, restoring) = Default::default();
-        Self { ledger, key, state, uploads: Semaphore::new(UPLOADS_BYTES_MAX), counting, restoring }
+        let (state, counting, restoring, unreadable_since) = Default::default();
+        let uploads = Semaphore::new(UPLOADS_BYTES_MAX);
+        Self { ledger, key, state, uploads, counting, restoring, unreadable_since }
     }
 
     fn queue(&self) -> Queue<'_> {
@@ -110,6 +122,10 @@ impl Mirror {
         if progress.is_done {
             return Ok(());
         }
+        // Another archive may have a put of this key in that cell.
+        if self.ledger.archive.is_foreign() {
+            self.ledger.check_identity().await?;
+        }
         progress.length = bytes.len();
         progress.unanswered += 1;
         let upload = async |part: usize| {
@@ -131,11 +147,15 @@ impl Mirror {
 
     /// Makes sure that the next run looks at `cell`. It asks each time, since the archive may have changed.
     async fn count(&self, cell: u64) -> Result<(), ArchiveError> {
-        let queue = self.queue();
+        let (queue, (earlier, _)) = (self.queue(), self.state.lock().raised);
         if queue.cells().await? <= cell {
             let _turn = self.counting.lock().await;
-            if queue.cells().await? <= cell {
-                queue.put_cells(self.cells_needed()).await?;
+            // One write serves all who have waited for it.
+            let (raises, count) = self.state.lock().raised;
+            if raises == earlier || count <= cell {
+                let count = self.cells_needed();
+                queue.put_cells(count).await?;
+                self.state.lock().raised = (raises + 1, count);
             }
         }
         Ok(())
@@ -206,12 +226,24 @@ impl Mirror {
                 _ = self.queue().put_cells(self.cells_needed()).await;
             }
             for number in 0..cells {
-                if self.queue().lacks(Some(number)).await == Ok(true) {
+                // A write that emptied the cell for an earlier put may have taken effect late.
+                let is_lost = match self.cell_at(number) {
+                    Some(_) => matches!(
+                        self.queue().label(number).await,
+                        Ok(None) | Err(ArchiveError::Unreadable)
+                    ),
+                    None => self.queue().lacks(Some(number)).await == Ok(true),
+                };
+                if is_lost {
                     Box::pin(self.relabel(number)).await;
                 }
                 sleep(CHECK_PAUSE).await;
             }
         }
+    }
+
+    fn cell_at(&self, number: u64) -> Option<Arc<Cell>> {
+        self.state.lock().cells.values().find(|cell| cell.number == number).cloned()
     }
 
     async fn relabel(&self, number: u64) {
@@ -223,8 +255,7 @@ impl Mirror {
             let cell = Cell { number, file: String::new(), progress: Default::default() };
             return self.empty(Arc::new(cell)).await;
         }
-        let cell = self.state.lock().cells.values().find(|cell| cell.number == number).cloned();
-        let Some(cell) = cell else { return };
+        let Some(cell) = self.cell_at(number) else { return };
         let mut progress = cell.progress.lock().await;
         let is_in_use = self.state.lock().cells.contains_key(&cell.file);
         if is_in_use && progress.is_done {
@@ -236,7 +267,7 @@ impl Mirror {
 
     /// Gives `data_dir` the files of the queue that it has lost, however long that takes. It comes
     /// before all else that a run does with its mirror.
-    pub(super) async fn restore(&self) {
+    pub(super) async fn restore(&self, now: &(dyn Fn() -> Time + Sync)) {
         let notebook = &self.ledger.notebook;
         if !notebook.has_files() {
             return;
@@ -256,10 +287,7 @@ impl Mirror {
         let _restoring = self.restoring.lock().await;
         let (count, labels) = insist(|| self.labels()).await;
         let is_lost = |label: &Label| {
-            let ticket = [PAYLOADS, SHARES].iter().find_map(|folder| {
-                let ticket = Ticket::parse(label.file.split_once('/')?.1)?;
-                (ticket.file(folder) == label.file).then_some(ticket)
-            });
+            let ticket = [PAYLOADS, SHARES].iter().find_map(|folder| ticket_in(folder, label));
             let has_ended = |serial| ended.as_ref().is_some_and(|ended| ended.contains(&serial));
             !known.contains(&label.file) && ticket.is_some_and(|ticket| !has_ended(ticket.serial))
         };
@@ -268,7 +296,7 @@ impl Mirror {
             tracing::warn!(files = lost.len(), "the archive has queued puts that `data_dir` lacks");
         }
         let labelled = &labels;
-        let fetch = |cell: u64| insist(move || self.fetch(cell, &labelled[&cell]));
+        let fetch = |cell: u64| insist(move || self.fetch(cell, &labelled[&cell], now()));
         stream::iter(lost).for_each_concurrent(REQUESTS_MAX, fetch).await;
         self.take_over(labels, ended);
         // One long queue must not slow every later start.
@@ -286,7 +314,9 @@ impl Mirror {
 
     /// Whether files are on their way to the archive or from it.
     pub(super) fn is_busy(&self) -> bool {
-        self.uploads.available_permits() < UPLOADS_BYTES_MAX || self.restoring.try_lock().is_err()
+        self.uploads.available_permits() < UPLOADS_BYTES_MAX
+            || self.counting.try_lock().is_err()
+            || self.restoring.try_lock().is_err()
     }
 
     /// The count of cells, and the label of each that is in use.
@@ -294,7 +324,8 @@ impl Mirror {
         let queue = &self.queue();
         let count = queue.cells().await?;
         let read = |cell| async move {
-            Ok::<_, ArchiveError>(queue.label(cell).await?.map(|label| (cell, label)))
+            let label = self.patiently(|| queue.label(cell)).await?;
+            Ok::<_, ArchiveError>(label.map(|label| (cell, label)))
         };
         let labels: Vec<_> =
             stream::iter(0..count).map(read).buffered(REQUESTS_MAX).try_collect().await?;
@@ -303,13 +334,62 @@ impl Mirror {
         Ok((count, labels.into_iter().flatten().collect()))
     }
 
-    /// Copies the file in `cell` to `data_dir`. If it is damaged, its put then fails as for any damaged file.
-    async fn fetch(&self, cell: u64, label: &Label) -> Result<(), PutRefusal> {
-        let queue = self.queue();
-        let parts = stream::iter(0..label.length.div_ceil(PART_BYTES));
-        let parts = parts.map(|part| queue.part(cell, part)).buffered(PARTS_AT_ONCE);
-        let (file, bytes) = (label.file.clone(), parts.try_collect::<Vec<_>>().await?.concat());
+    /// Does `read`. A part of the store may be down, so what is unreadable counts as empty only after a while.
+    async fn patiently<T: Default, F>(&self, read: impl Fn() -> F) -> Result<T, ArchiveError>
+    where
+        F: Future<Output = Result<T, ArchiveError>>,
+    {
+        loop {
+            match read().await {
+                Err(ArchiveError::Unreadable) => {}
+                content => return content,
+            }
+            if self.unreadable_since.get_or_init(Instant::now).elapsed() >= UNREADABLE_MAX {
+                tracing::error!("a cell of the archive's queue cannot be read, and is given up");
+                return Ok(T::default());
+            }
+            sleep(REST).await;
+        }
+    }
+
+    /// The file of this `length` in `cell`, without the parts that are lost.
+    async fn read(&self, cell: u64, length: usize) -> Result<Vec<u8>, PutRefusal> {
+        let queue = &self.queue();
+        let parts = stream::iter(0..length.div_ceil(PART_BYTES));
+        let parts = parts.map(|part| self.patiently(move || queue.part(cell, part)));
+        let bytes = parts.buffered(PARTS_AT_ONCE).try_collect::<Vec<_>>().await?.concat();
         self.ledger.check_identity().await?;
+        Ok(bytes)
+    }
+
+    /// The archive's copy of `file`, if it has a cell.
+    pub(super) async fn copy_of(&self, file: &str) -> Option<Vec<u8>> {
+        let cell = self.state.lock().cells.get(file).cloned()?;
+        let length = cell.progress.lock().await.length;
+        Some(insist(|| self.read(cell.number, length)).await)
+    }
+
+    /// Keeps a put whose file is gone from being offered, if it may have ended without a trace in its
+    /// cell: the last release empties none, and the archive may be a backup.
+    async fn drop_if_stale(&self, ticket: Ticket, now: Time) -> Result<(), ArchiveError> {
+        let (archive, Ticket { id, serial, .. }) = (&self.ledger.archive, ticket);
+        let is_old = now.since(Time(serial)) + SEARCH_TIME > self.ledger.timing().custody();
+        let cause = archive.failure_since(id, serial).await?;
+        if let Some(cause) = cause.as_deref().or(is_old.then_some(TOO_OLD))
+            && archive.dropped(id, serial).await?.is_none()
+        {
+            archive.put_dropped(id, serial, cause).await?;
+        }
+        Ok(())
+    }
+
+    /// Copies the file in `cell` to `data_dir`. If it is damaged, its put then fails as for any damaged file.
+    async fn fetch(&self, cell: u64, label: &Label, now: Time) -> Result<(), PutRefusal> {
+        // This comes first, since the next run cannot tell that the file was ever gone.
+        if let Some(ticket) = ticket_in(PAYLOADS, label) {
+            self.drop_if_stale(ticket, now).await?;
+        }
+        let (file, bytes) = (label.file.clone(), self.read(cell, label.length).await?);
         Ok(self.ledger.notebook.work_aside(move |files| files.store(&file, &bytes)).await?)
     }
 
@@ -322,6 +402,12 @@ impl Mirror {
         let used = BTreeSet::from_iter(cells.values().map(|cell| cell.number));
         let next = used.last().map_or(0, |last| last + 1);
         let free = (0..next).filter(|number| !used.contains(number)).collect();
-        *self.state.lock() = State { cells, free, next, ended };
+        *self.state.lock() = State { cells, free, next, ended, raised: (0, 0) };
     }
+}
+
+/// The ticket of the file that `label` names, if that is in `folder`.
+fn ticket_in(folder: &str, label: &Label) -> Option<Ticket> {
+    let ticket = Ticket::parse(label.file.split_once('/')?.1)?;
+    (ticket.file(folder) == label.file).then_some(ticket)
 }

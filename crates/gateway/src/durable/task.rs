@@ -7,6 +7,7 @@ use larkspur_builder::hash_payload;
 use larkspur_http::Party;
 use larkspur_http::ration::Claim;
 use larkspur_rollup::bundle::Payload;
+use larkspur_wire::Time;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -65,7 +66,7 @@ impl Gateway {
         let mut tasks = JoinSet::new();
         self.trails.recall((self.clock)()).await;
         // Every line is whole before any offer is made, or a put could pass an earlier one.
-        Box::pin(self.mirror.restore()).await;
+        Box::pin(self.mirror.restore(&|| (self.clock)())).await;
         let (tickets, shares) = self.recall_tickets().await;
         let last = tickets.last().map_or(0, |ticket| ticket.serial);
         self.recalled_serial.send_modify(|serial| *serial = Some(last));
@@ -159,7 +160,9 @@ impl Gateway {
     /// Makes sure that the mirror has a put. A write that fails may take effect, so there is no way back.
     async fn copy_to_archive(&self, ticket: &Ticket, payload: &Payload) {
         let cell = self.mirror.cell(ticket.file(PAYLOADS));
-        insist(|| self.mirror.fill(&cell, &payload.bytes)).await;
+        // Without that note, a start after a wipe would take an earlier put's failure for this one's.
+        let note = insist(|| self.ledger.archive.note_retry(ticket.id, ticket.serial));
+        tokio::join!(biased; insist(|| self.mirror.fill(&cell, &payload.bytes)), note);
     }
 
     async fn take_up(self: Arc<Self>, ticket: Ticket) {
@@ -167,12 +170,19 @@ impl Gateway {
             cov_mark::hit!(recalled_put_has_ended);
             return self.mirror.release(self.conclude(ticket, &outcome).await).await;
         }
-        let outcome = match self.load(ticket).await {
+        let payload = match self.load(ticket).await {
+            Some(payload) => Some(payload),
+            None => self.load_from_mirror(ticket).await,
+        };
+        let outcome = match payload {
             Some(payload) => {
                 // It has been taken on, so it goes ahead even if it gets no room. The last run's limit bounds these.
                 let _room = self.admission.admit_as(ticket.client, payload.bytes.len());
                 self.copy_to_archive(&ticket, &payload).await;
                 self.outbox.lock().advance(ticket.id, Stage::Queued);
+                if self.trails.get(ticket.id).is_none() {
+                    self.see_back_to(Time(ticket.serial)).await;
+                }
                 self.pursue(&ticket, &payload).await
             }
             None => Outcome::Failed(
@@ -203,13 +213,15 @@ impl Gateway {
             let file = ticket.file(PAYLOADS);
             if let Ok(bytes) = self.ledger.notebook.work_aside(move |files| files.load(&file)).await
             {
-                let payload =
-                    Payload { namespace: ticket.id.namespace, ..hash_payload(bytes.into()).await };
-                return (payload.id() == ticket.id).then_some(payload);
+                return payload_of(ticket, bytes).await;
             }
             sleep(RETRY_AFTER).await;
         }
         None
+    }
+
+    async fn load_from_mirror(&self, ticket: Ticket) -> Option<Payload> {
+        payload_of(ticket, self.mirror.copy_of(&ticket.file(PAYLOADS)).await?).await
     }
 
     /// Offers `payload` until a blob has it or its time is up. Only a payload that never fits ends before that.
@@ -307,6 +319,12 @@ impl Gateway {
         shares.iter().for_each(|share| notebook.remove(share.file(SHARES)).in_background());
         shares.iter().map(|share| share.file(SHARES)).chain([ticket.file(PAYLOADS)]).collect()
     }
+}
+
+/// The payload of `ticket`, if these are its `bytes`.
+async fn payload_of(ticket: Ticket, bytes: Vec<u8>) -> Option<Payload> {
+    let payload = Payload { namespace: ticket.id.namespace, ..hash_payload(bytes.into()).await };
+    (payload.id() == ticket.id).then_some(payload)
 }
 
 pub(super) async fn insist<T, E, F: Future<Output = Result<T, E>>>(attempt: impl Fn() -> F) -> T {

@@ -5,6 +5,7 @@
 //! | `puts/published/XX/PUT` | the start of the slot that has the durable put, and its commitment |
 //! | `puts/failed/XX/PUT` | why a durable put of that payload was last given up |
 //! | `puts/dropped/XX/PUT+SERIAL` | the same, for the one put whose ticket had that number |
+//! | `puts/retried/XX/PUT+SERIAL` | nothing; the put with that ticket came after a failure of its payload |
 //! | `puts/offered/KEY` | the last slot for which the gateway with that key has made an offer |
 
 use bytes::Bytes;
@@ -132,6 +133,27 @@ impl Archive {
 
     pub(crate) async fn put_dropped(&self, id: PutId, serial: u64, cause: &str) -> Result<()> {
         self.write(&format!("{}+{serial}", name("dropped", id)), cause.as_bytes()).await
+    }
+
+    /// Notes that a failure of `id`, if it has one, is older than the ticket with the number `serial`.
+    pub(crate) async fn note_retry(&self, id: PutId, serial: u64) -> Result<()> {
+        let failed = name("failed", id);
+        match self.insist(|| self.read(&failed)).await {
+            Err(ArchiveError::Missing) => Ok(()),
+            Err(error @ ArchiveError::Unreachable) => Err(error),
+            _ => self.write(&format!("{}+{serial}", name("retried", id)), &[]).await,
+        }
+    }
+
+    /// Why `id` was given up, if that came after [`Self::note_retry`] for the ticket number `serial`.
+    pub(crate) async fn failure_since(&self, id: PutId, serial: u64) -> Result<Option<String>> {
+        let (failed, retried) = (name("failed", id), format!("{}+{serial}", name("retried", id)));
+        let Some(cause) = self.if_there(|| self.read(&failed)).await? else { return Ok(None) };
+        match self.insist(|| self.read(&retried)).await {
+            Err(ArchiveError::Missing) => Ok(Some(String::from_utf8_lossy(&cause).into())),
+            Err(error @ ArchiveError::Unreachable) => Err(error),
+            _ => Ok(None),
+        }
     }
 
     /// The trail of a payload that the gateway with `key` had first offered in the last slot of its offers.

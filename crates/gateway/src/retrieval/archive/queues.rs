@@ -33,6 +33,14 @@ impl Archive {
     }
 }
 
+/// An object that cannot be read stays an error, since the store may still have it.
+fn empty_if_lost(content: Result<Bytes>) -> Result<Bytes> {
+    match content {
+        Err(ArchiveError::Missing | ArchiveError::Damaged) => Ok(Bytes::new()),
+        content => content,
+    }
+}
+
 impl Queue<'_> {
     /// A number above that of every cell in use. If its object is damaged, a listing tells.
     pub async fn cells(&self) -> Result<u64> {
@@ -61,9 +69,9 @@ impl Queue<'_> {
     /// The label of `cell`, unless that is free or lost.
     pub async fn label(&self, cell: u64) -> Result<Option<Label>> {
         let name = format!("{}/{cell}", self.folder);
-        let content = self.archive.if_there(|| self.archive.read(&name)).await?;
-        Ok(content.and_then(|content| {
-            let (length, file) = str::from_utf8(&content).ok()?.split_once(' ')?;
+        let content = empty_if_lost(self.archive.insist(|| self.archive.read(&name)).await)?;
+        Ok(str::from_utf8(&content).ok().and_then(|text| {
+            let (length, file) = text.split_once(' ')?;
             Some(Label { file: file.into(), length: length.parse().ok()? })
         }))
     }
@@ -77,8 +85,7 @@ impl Queue<'_> {
     /// A part of the file in `cell`, which is empty if it is lost.
     pub async fn part(&self, cell: u64, part: usize) -> Result<Bytes> {
         let name = format!("{}/{cell}-{part}", self.folder);
-        let content = self.archive.if_there(|| self.archive.read_sized(&name, PART_BYTES)).await?;
-        Ok(content.unwrap_or_default())
+        empty_if_lost(self.archive.insist(|| self.archive.read_sized(&name, PART_BYTES)).await)
     }
 
     pub async fn put_part(&self, cell: u64, part: usize, bytes: &[u8]) -> Result<()> {

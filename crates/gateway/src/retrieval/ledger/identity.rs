@@ -29,7 +29,7 @@ const UNNAMED: Known = Known { identity: 0, origin: None, reach: None, is_stray:
 pub enum IdentityError {
     #[error(
         "`archive.location` is not the archive that this gateway has used. Mount or restore that \
-         one, or remove `gateway/*/archive` from `data_dir` to go on with this one"
+         one, or stop the gateway and remove `gateway/*/archive` from `data_dir` to go on with this one"
     )]
     Foreign,
     #[error("this gateway has yet to read its notes in `data_dir`; its log says why")]

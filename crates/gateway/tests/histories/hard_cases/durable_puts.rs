@@ -187,6 +187,7 @@ async fn a_damaged_file_fails_its_durable_put_and_holds_up_no_other() {
     untold.queue(&second).await;
     drop(untold);
     shelf.notebook.work(move |files| files.append(&file, "rot")).await.unwrap();
+    shelf.remove_all("queues/");
     let running = world.start(&shelf, USUAL);
     sleep(2 * SLOT).await;
     assert!(

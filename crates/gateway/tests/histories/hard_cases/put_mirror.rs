@@ -1,10 +1,13 @@
 //! Queued puts come back from the archive, and those that have ended do not.
 
+use std::collections::BTreeMap;
+
 use super::durable_puts::unsteady_world;
 use super::notes::world_and_files;
 use super::put_lines::{assert_in_order, batches, queue_all};
 use super::*;
 use crate::PutStatus;
+use crate::notebook::Files;
 
 impl Shelf {
     /// The length of each object of the mirror, but for its checksum.
@@ -168,4 +171,229 @@ async fn the_mirror_does_not_grow_with_time() {
         sleep(3 * SLOT).await;
     }
     assert_eq!(shelf.mirrored(), [0, 0, size_of::<u64>()]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_burst_shares_the_writes_of_the_count() {
+    let (world, shelf, _) = world_and_files().await;
+    let (running, client) = (world.start(&shelf, USUAL), client(0));
+    sleep(2 * SLOT).await;
+    let payloads = (0..1200_u32).map(|number| Payload::new(number.to_le_bytes().to_vec().into()));
+    shelf.disk.lock().slow_folders = &["/cells"];
+    let puts = payloads.map(|payload| running.gateway.put_durably(&client, payload));
+    let answers = futures_util::future::join_all(puts).await;
+    assert_eq!(answers.into_iter().find_map(Result::err), None);
+}
+
+/// Queues three puts and backs the archive up. Gives them, and that backup.
+async fn backed_up(world: &World, shelf: &Arc<Shelf>) -> (Vec<Payload>, BTreeMap<String, Bytes>) {
+    queue_all(&world.start_untold(shelf, USUAL), &client(0), &numbered(3)).await;
+    (numbered(3), shelf.disk.lock().objects.clone())
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_old_backup_publishes_nothing_again() {
+    for minutes in [10, 43, 70] {
+        let (world, shelf, files) = world_and_files().await;
+        let (line, backup) = backed_up(&world, &shelf).await;
+        let running = world.start(&shelf, USUAL);
+        sleep(3 * SLOT).await;
+        assert_in_order(&running, &line).await;
+        drop(running);
+        sleep(minutes * 60 * SECOND).await;
+        shelf.disk.lock().objects = backup;
+        files.restore(Default::default());
+        let running = world.start(&shelf, USUAL);
+        sleep(20 * SLOT).await;
+        assert!(world.chain.truth().published.values().all(|copies| *copies == 1), "{minutes}");
+        match running.status(&line[0]).await {
+            Some(PutStatus::Failed(cause)) if minutes > 60 => assert!(cause.contains("may have")),
+            _ => assert_in_order(&running, &line).await,
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "known bug puts-31: BROKEN: it is queued again"]
+async fn a_fresh_backup_revives_no_failed_put() {
+    let (world, files) = (unsteady_world(0, 0.0).await, Arc::new(Memory::default()));
+    let shelf = Shelf::beside(Notebook::new(files.clone()));
+    let (line, backup) = backed_up(&world, &shelf).await;
+    let running = world.start(&shelf, USUAL);
+    sleep(12 * USUAL.patience).await;
+    assert!(matches!(running.status(&line[0]).await, Some(PutStatus::Failed(_))), "set-up");
+    drop(running);
+    shelf.disk.lock().objects = backup;
+    files.restore(Default::default());
+    let status = world.start(&shelf, USUAL).status(&line[0]).await;
+    demand(false, !matches!(status, Some(PutStatus::Queued { .. })), "it is queued again");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_failure_under_the_last_release_stands_unless_the_put_is_repeated() {
+    for is_repeated in [false, true] {
+        let (world, shelf, files) = world_and_files().await;
+        let untold = world.start_untold(&shelf, USUAL);
+        if !is_repeated {
+            untold.queue(&batch()).await;
+        }
+        // That version writes only this, and removes the file.
+        let failure = crate::retrieval::archive::outcomes::Outcome::Failed("too late".into());
+        untold.gateway.ledger.archive.put_outcome(batch().id(), 0, &failure).await.unwrap();
+        if is_repeated {
+            untold.queue(&batch()).await;
+        }
+        drop(untold);
+        files.restore(Default::default());
+        let running = world.start(&shelf, USUAL);
+        sleep(4 * SLOT).await;
+        match is_repeated {
+            true => assert_in_order(&running, &[batch()]).await,
+            false => {
+                let told = Some(PutStatus::Failed("too late".into()));
+                assert_eq!(running.status(&batch()).await, told);
+                assert!(world.chain.truth().published.is_empty());
+            }
+        }
+    }
+}
+
+/// Whether a line outlasts a wipe, if the object `name` cannot be read for a `time` after it.
+async fn outlasts_an_outage(name: &str, time: Duration) -> bool {
+    let (world, shelf, files) = world_and_files().await;
+    let (line, _) = backed_up(&world, &shelf).await;
+    files.restore(Default::default());
+    shelf.spoil_sector(&shelf.mirror_object(name));
+    let running = world.start(&shelf, USUAL);
+    sleep(time).await;
+    shelf.unreadable.lock().unwrap().clear();
+    sleep(4 * SLOT).await;
+    assert_in_order(&running, &[line[0].clone(), line[2].clone()]).await;
+    matches!(running.status(&line[1]).await, Some(PutStatus::Published(_)))
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_unreadable_cell_is_waited_for() {
+    for name in ["1", "1-0"] {
+        assert!(outlasts_an_outage(name, 60 * SECOND).await, "{name}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "known bug puts-32: BROKEN: the put is lost"]
+async fn a_cell_outlasts_a_long_outage() {
+    demand(false, outlasts_an_outage("1", 900 * SECOND).await, "the put is lost");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_damaged_file_is_read_from_its_cell() {
+    let (world, shelf, files) = world_and_files().await;
+    let (line, _) = backed_up(&world, &shelf).await;
+    let name = files.list("puts").unwrap().remove(0);
+    files.store(&format!("puts/{name}"), b"rot").unwrap();
+    let running = world.start(&shelf, USUAL);
+    sleep(3 * SLOT).await;
+    assert_in_order(&running, &line).await;
+}
+
+/// Whether a put outlasts a wipe, after the write that last emptied the object `name` has come again.
+async fn outlasts_a_late_write(name: &str) -> bool {
+    let (world, shelf, files) = world_and_files().await;
+    let running = world.start(&shelf, USUAL);
+    running.queue(&numbered(1)[0]).await;
+    sleep(3 * SLOT).await;
+    drop(running);
+    let name = path(&shelf.mirror_object(name));
+    let emptied = shelf.disk.lock().objects[&name].clone();
+    let untold = world.start_untold(&shelf, USUAL);
+    untold.queue(&batch()).await;
+    shelf.disk.lock().objects.insert(name, emptied);
+    sleep(2 * SLOT).await;
+    drop(untold);
+    files.restore(Default::default());
+    let running = world.start(&shelf, USUAL);
+    sleep(3 * SLOT).await;
+    matches!(running.status(&batch()).await, Some(PutStatus::Published(_)))
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_label_that_a_late_write_empties_is_written_again() {
+    assert!(outlasts_a_late_write("0").await);
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "known bug puts-29: BROKEN: the put is lost"]
+async fn a_part_that_a_late_write_empties_is_written_again() {
+    demand(false, outlasts_a_late_write("0-0").await, "the put is lost");
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "known bug puts-28: BROKEN: the put is unknown"]
+async fn a_queue_is_read_from_an_archive_that_is_mounted_late() {
+    let (world, shelf, files) = world_and_files().await;
+    let (line, volume) = backed_up(&world, &shelf).await;
+    files.restore(Default::default());
+    shelf.disk.lock().objects.clear();
+    let running = world.start(&shelf, USUAL);
+    sleep(3 * SLOT).await;
+    shelf.disk.lock().objects = volume;
+    assert!(running.gateway.ledger.check_identity().await.is_err(), "set-up");
+    files.remove("archive").unwrap();
+    sleep(5 * SLOT).await;
+    demand(false, running.status(&line[0]).await.is_some(), "the put is unknown");
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_cell_of_a_foreign_archive_is_overwritten() {
+    let (world, shelf, files) = world_and_files().await;
+    let (line, volume) = backed_up(&world, &shelf).await;
+    files.restore(Default::default());
+    shelf.disk.lock().objects.clear();
+    let untold = world.start_untold(&shelf, USUAL);
+    sleep(SLOT).await;
+    *shelf.room.lock().unwrap() = Some(0);
+    assert!(untold.gateway.put_durably(&client(1), batch()).await.is_err(), "set-up");
+    shelf.disk.lock().objects = volume;
+    assert!(untold.gateway.ledger.check_identity().await.is_err(), "set-up");
+    sleep(SLOT).await;
+    *shelf.room.lock().unwrap() = None;
+    sleep(SLOT).await;
+    drop(untold);
+    files.remove("archive").unwrap();
+    let running = world.start(&shelf, USUAL);
+    sleep(5 * SLOT).await;
+    assert_in_order(&running, &line).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_put_with_no_trail_waits_for_a_slow_ledger() {
+    let (world, shelf, files) = world_and_files().await;
+    let running = world.start(&shelf, USUAL);
+    running.queue(&batch()).await;
+    sleep(SECOND).await;
+    drop(running);
+    sleep(50 * 60 * SECOND).await;
+    assert_eq!(world.chain.truth().published[&batch().digest], 1, "set-up");
+    files.restore(Default::default());
+    // This client tells the past newest first, and takes a while for what is over half an hour old.
+    let running = world.start_untold(&shelf, USUAL);
+    let (mut state, chain) = (running.gateway.ledger.state.clone(), &world.chain);
+    let past = Vec::from_iter(chain.truth().decisions.iter().map(|(decision, _)| decision.clone()));
+    state.input(chain.now(), &Input::Joined(chain.truth().slots.clone()));
+    for decision in past[past.len() / 4..].iter().rev() {
+        tell(&running.gateway, decision).await;
+    }
+    for _ in 0..5 {
+        let decision = world.next_decision().await;
+        tell(&running.gateway, &decision).await;
+        sleep(SLOT - NOTICE - SECOND / 2).await;
+        state.input(chain.now(), &Input::Slot(chain.truth().slots.last().unwrap().clone()));
+    }
+    let all = chain.truth().decisions.clone();
+    for (decision, _) in all.iter().rev() {
+        tell(&running.gateway, decision).await;
+    }
+    sleep(3 * SLOT).await;
+    assert_in_order(&running, &[batch()]).await;
+    assert_eq!(world.chain.truth().published[&batch().digest], 1);
 }
