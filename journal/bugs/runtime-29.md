@@ -47,5 +47,9 @@ A folder that has only the first answers 409 for that slot, and takes no other v
 
 **Test.** `an_available_whose_sync_ends_late_is_never_given_out`, `an_available_that_is_given_out_at_the_last_moment_survives_a_power_cut`, `only_the_original_log_finishes_an_interrupted_available_and_only_until_the_deadline`, and `late_available` and `killed_in_a_late_sync` on real processes.
 
-**Cost.** Every vote waits for two syncs. So a member that decides at 0.5 s loses its vote if a sync takes over 1.75 s, where bb811bb2 allowed 3.5 s (derived). `doctor` fails a disk long before that. Records that bb811bb2 wrote do not say
+A tester then showed what that did on a disk whose syncs take 2.3 s: 503 at the deadline, and "available" at 7 s, in 8 slots of 8 (real). So the second record now says `late` unless there is time for another sync as long as the first
+(`an_available_that_has_time_for_only_one_sync_is_late`). [runtime-65](runtime-65.md) is what remains.
+
+**Cost.** Every vote waits for two syncs. So a member that decides at 0.5 s loses its vote if a sync takes over 1.75 s, where bb811bb2 allowed 3.5 s (derived). `doctor` fails a disk long before that. With the second sync, 143 of 143 members were on time in `hostile-ruthless`, the last at 2,909 ms (seed 17369), and nobody was fooled by a builder with 20 victims and 60% colluders (seed 7156). Both are simulated at full scale, one slot each.
+Records that bb811bb2 wrote do not say
 whether they were in time, and are served as before.

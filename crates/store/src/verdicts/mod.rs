@@ -13,7 +13,7 @@
 //!
 //! An "available" counts only if it is durable by the deadline, which is known only after its sync. So it
 //! is first synced as a *provisional* record. The clock is then read, and a final record follows, which
-//! says "available" or `late`. Only a final record is ever given out, and none is altered or taken back.
+//! says "available" or `late`. It says `late` also if its own sync cannot be expected in time. Only a final record is ever given out, and none is altered or taken back.
 //! A crash or a backup between the two leaves a slot that has no verdict, and can get no other.
 //!
 //! While the node runs, the file is compared with the copy in memory once a slot, and is written
@@ -217,7 +217,8 @@ impl VerdictLog {
         if let Some(earlier) = self.make_way_for(slot)? {
             return Ok(earlier);
         }
-        if verdict.is_available() && clock() > deadline {
+        let began = clock();
+        if verdict.is_available() && began > deadline {
             verdict.reason = Reason::Late;
         }
         let (randomness, is_provisional) =
@@ -227,8 +228,9 @@ impl VerdictLog {
         if !is_provisional {
             return self.get(slot)?.ok_or(DiskError::Missing);
         }
-        let is_late = self.ensure_durable().is_err() || clock() > deadline;
-        self.finalize(is_late)
+        let (is_durable, now) = (self.ensure_durable().is_ok(), clock());
+        // Nothing is told before the second sync, which is taken to last as long as the first.
+        self.finalize(!is_durable || now + now.since(began) > deadline)
     }
 
     /// Follows the newest record, which is provisional, with its final form.

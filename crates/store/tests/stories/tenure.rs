@@ -211,7 +211,7 @@ fn a_file_system_that_is_rolled_back_in_place_ends_the_tenure() {
 fn with_no_place_for_a_note_verdicts_are_recorded_and_every_run_is_a_new_tenure() {
     let folder = FakeFolder::default();
     folder.refuse_notes(true);
-    assert_eq!(record_by((&mut renewed(&folder), &folder), yes(1), 1), Ok(yes(1)));
+    assert_eq!(record_by((&mut renewed(&folder), &folder), yes(1), 2), Ok(yes(1)));
     folder.set_uptime(Duration::from_secs(1));
     assert!(!has_tenure(&folder));
     assert_eq!(all(&mut open(&folder)), Ok(vec![yes(1)]));

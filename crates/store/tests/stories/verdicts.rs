@@ -211,7 +211,7 @@ fn an_available_whose_sync_ends_late_is_never_given_out() {
     for seed in 0..8 {
         let folder = FakeFolder::default();
         let mut store = open(&folder);
-        assert_eq!(record_by((&mut store, &folder), yes(1), 1), Ok(yes(1)));
+        assert_eq!(record_by((&mut store, &folder), yes(1), 2), Ok(yes(1)));
         assert_eq!(record_by((&mut store, &folder), no(2), 0), Ok(no(2)));
         assert_eq!(record_by((&mut store, &folder), yes(3), 0), Ok(late(3)));
         folder.lose_power(seed);
@@ -224,10 +224,35 @@ fn an_available_that_is_given_out_at_the_last_moment_survives_a_power_cut() {
     for seed in 0..16 {
         let folder = FakeFolder::default();
         let mut store = open(&folder);
-        assert_eq!(record_by((&mut store, &folder), yes(1), 1), Ok(yes(1)));
+        assert_eq!(record_by((&mut store, &folder), yes(1), 2), Ok(yes(1)));
         folder.lose_power(seed);
         assert_eq!(record(&mut open(&folder), no(1)), Ok(yes(1)), "it is no longer given out");
     }
+}
+
+#[test]
+fn an_available_that_has_time_for_only_one_sync_is_late() {
+    let folder = FakeFolder::default();
+    assert_eq!(record_by((&mut open(&folder), &folder), yes(1), 1), Ok(late(1)));
+}
+
+#[test]
+#[ignore = "known bug runtime-65: it is first told after the deadline"]
+fn an_available_whose_second_sync_is_slower_than_its_first_is_not_told_late() {
+    let folder = FakeFolder::default();
+    let (mut store, mut syncs) = (open(&folder), 0);
+    let due = DueVerdict { verdict: yes(1), deadline: Time(9), randomness: [3; 32] };
+    folder.take_syncs();
+    let mut clock = || {
+        syncs += folder.take_syncs();
+        Time(if syncs < 2 { syncs as u64 } else { 10 })
+    };
+    store.verdicts.execute_by(DiskRequest::RecordVerdict(due), &mut clock);
+    let is_timely = clock() <= Time(9);
+    assert!(
+        is_timely || all(&mut store) != Ok(vec![yes(1)]),
+        "it is first told after the deadline"
+    );
 }
 
 #[test]
@@ -265,7 +290,7 @@ fn a_verdict_is_recalled_only_if_it_is_durable_and_names_the_slots_randomness() 
     let folder = FakeFolder::default();
     let mut store = open(&folder);
     record(&mut store, yes(1)).unwrap();
-    record_by((&mut store, &folder), yes(2), 1).unwrap();
+    record_by((&mut store, &folder), yes(2), 2).unwrap();
     drop(store);
     let recall = |slot, randomness| match open(&folder).execute(DiskRequest::RecallVerdict {
         slot,
@@ -286,7 +311,7 @@ fn records_with_and_without_their_randomness_are_read_side_by_side() {
     let folder = FakeFolder::default();
     let mut store = open(&folder);
     record(&mut store, yes(1)).unwrap();
-    record_by((&mut store, &folder), yes(2), 1).unwrap();
+    record_by((&mut store, &folder), yes(2), 2).unwrap();
     drop(store);
     let mut store = open(&folder);
     assert_eq!(all(&mut store), Ok(vec![yes(1), yes(2)]));

@@ -1,0 +1,14 @@
+# runtime-65: an "available" whose second sync stalls is first told after the deadline
+
+**Showed.** The provisional record was durable in time, and the final one's sync ended after the deadline. The log then gave out "available" (on the fake disk). A client that polls gets 503 at the deadline, and that answer later.
+There is no event and no vote, and the deadline's alert does not count it. The verdict is true of the blob.
+
+**Cause.** The final record is chosen before its own sync, whose length can only be [foreseen](runtime-29.md).
+
+**Tried.** To tell it before that sync, which a power cut then turned into 409. That lost a verdict that had been voted.
+
+**Open.** A third record could strike it out, but a backup from before that record would then contradict the node, against promise 3. Whichever record is the last, the disk is the same whether its sync ended just before the deadline or just after it.
+
+**Test.** `an_available_whose_second_sync_is_slower_than_its_first_is_not_told_late` is marked.
+
+**Found by.** A tester.
