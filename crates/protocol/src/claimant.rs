@@ -23,8 +23,8 @@ use rand::RngExt;
 
 use crate::endpoint::Env;
 use crate::tuning::claims::{
-    HEAD_START_IN, NEW_FOR_SLOTS, NEW_VIEW_SHARE, REGISTRARS, RUNS_KEPT, TRIES_AWAITED, TRIES_MAX,
-    TRY_GAPS,
+    HEAD_START_IN, INSISTS_IN, NEW_FOR_SLOTS, NEW_VIEW_SHARE, REGISTRARS, RUNS_KEPT, TRIES_AWAITED,
+    TRIES_MAX, TRY_GAPS,
 };
 use crate::tuning::slot::SLOTS_LIVE_MAX;
 
@@ -65,6 +65,8 @@ pub(crate) struct Claimant {
     must_give_way: bool,
     /// The first slot that was announced after its join. A claim for that or a later one is of a run that was alive beside it.
     joined_before: u64,
+    /// The latest slot of such a claim.
+    twin_slot: Option<u64>,
     /// Whether it has seen such a claim since it last held a slot. Peers may then have taken that run's address.
     has_seen_twin: bool,
     rounds: VecDeque<Round>,
@@ -78,6 +80,8 @@ struct Round {
     /// If the run was new when the slot was announced, and did not hold the last: the share of the stake
     /// that it must have found, if it has found none of its first candidates.
     share_needed: Option<f64>,
+    /// Until when it insists on a majority of the first candidates.
+    insists_until: Time,
     /// Whether what it is sending covers the slot.
     is_claiming: bool,
     right: Right,
@@ -134,6 +138,7 @@ impl Claimant {
             junior_rank: Default::default(),
             must_give_way: false,
             joined_before: first_slot,
+            twin_slot: None,
             has_seen_twin: false,
             rounds: VecDeque::new(),
         }
@@ -163,10 +168,16 @@ impl Claimant {
         let asking = Asking::new(env, now);
         // A builder signs as soon as it may, so no registrar that it finds later can stop it.
         let share = if self.own.is_builder { 1.0 } else { NEW_VIEW_SHARE };
+        let is_new = !self.is_holder && now < self.is_new_until;
+        let insists_until = match is_new && self.own.is_builder {
+            true => (now + timing.notice() / INSISTS_IN).min(env.steady_at(info.start)),
+            false => Time::ZERO,
+        };
         self.rounds.push_back(Round {
             info,
             is_wanted,
-            share_needed: (!self.is_holder && now < self.is_new_until).then_some(share),
+            share_needed: is_new.then_some(share),
+            insists_until,
             is_claiming,
             right,
             asks_again_at,
@@ -222,10 +233,16 @@ impl Claimant {
         // An older claim may be of a run that has ended, or under a key that has been replaced.
         let recent = self.rounds.iter().rev().take(2).map(|round| round.info.slot).min();
         let Some(latest) = self.rounds.back_mut() else { return };
-        if own.is_builder || Some(rival.slot) < recent || !is_authentic(latest) {
+        if own.is_builder || !is_authentic(latest) {
             return;
         }
-        self.has_seen_twin |= rival.slot >= self.joined_before;
+        let is_recent = Some(rival.slot) >= recent;
+        if rival.slot >= self.joined_before && (is_recent || Some(rival.slot) > self.twin_slot) {
+            (self.has_seen_twin, self.twin_slot) = (true, self.twin_slot.max(Some(rival.slot)));
+        }
+        if !is_recent {
+            return;
+        }
         // A node that its client had left is junior to the standby that has claimed a slot meanwhile.
         if rival.until > own.until && std::mem::take(&mut self.may_be_replaced) {
             cov_mark::hit!(standby_has_taken_over);
@@ -361,7 +378,8 @@ impl Round {
         let has_waited = self.asking.asked.values().any(|&tries| tries > TRIES_AWAITED)
             || (self.asking.tries > TRIES_AWAITED && !self.asking.answered.is_empty());
         let has_many = 2 * self.asking.answered.len() > self.first_candidates(env).count();
-        ((has_waited && is_in_touch) || has_many) && !self.is_astray(env)
+        let may_go_on = env.now() >= self.insists_until && !self.is_astray(env);
+        self.has_majority(env) || (may_go_on && ((has_waited && is_in_touch) || has_many))
     }
 
     /// Whether the run is new, and has so far heard only peers at which no other run would claim.

@@ -20,6 +20,9 @@ pub const NEW_FOR_SLOTS: u32 = 2;
 /// The share of the stake that such a node must have found, unless it has one of its first candidates.
 /// It is less than the 35% who are honest and up.
 pub const NEW_VIEW_SHARE: f64 = 0.3;
+/// The part of the notice for which a new builder insists on most of its first candidates, since it may
+/// still be finding them.
+pub const INSISTS_IN: u32 = 4;
 /// The runs of one validator whose claims a registrar keeps.
 pub const RUNS_KEPT: usize = 3;
 /// How long it keeps each.

@@ -180,6 +180,27 @@ fn the_first_process_takes_its_address_back_from_a_second_that_has_ended() {
 }
 
 #[test]
+fn the_first_process_takes_its_address_back_from_a_standby_that_died_slots_ago() {
+    let (mut net, _) = running();
+    let standby = add_host(&mut net);
+    start_knowing(&mut net, (standby, |_| false), (LogEnd::default(), 7), 0..1);
+    (1..NODES).for_each(|who| net.give(standby, Input::Peer(net.population.contacts[who])));
+    let missed = Vec::from_iter((1..5).map(|slot| net.population.chain.slot(slot)));
+    for info in &missed {
+        net.run_until(info.start - NOTICE);
+        let last = if info.slot == 1 { standby } else { standby - 1 };
+        (1..=last).for_each(|who| net.give(who, Input::Slot(info.clone())));
+        net.run_until(info.deadline());
+        net.stop(standby);
+    }
+    missed.into_iter().for_each(|info| net.give(ME, Input::Slot(info)));
+    play(&mut net, 5);
+    net.sent.clear();
+    play(&mut net, 6);
+    assert!(net.sent.iter().all(|it| Some(it.to) != net.hosts[standby].moved_to));
+}
+
+#[test]
 fn a_standby_takes_over_from_a_process_that_its_client_has_left() {
     let (mut net, _) = running();
     let standby = add_host(&mut net);
@@ -326,6 +347,33 @@ fn a_new_builder_waits_until_it_has_found_one_of_its_registrars() {
         assert_ne!(rights()[1], Right::Granted, "it would sign at once");
     }
     assert_eq!(rights(), [Right::Granted, Right::Refused]);
+}
+
+#[test]
+fn a_new_builder_does_not_go_by_one_registrar_that_has_forgotten_its_claim() {
+    let mut net = TestNet::running_in(Population::new(NODES));
+    let who = net.population.builder;
+    net.announce(0);
+    let start = |net: &mut TestNet, run, unknown: &[Who]| {
+        let mut setup = net.population.setup(who, |peer| !unknown.contains(&peer));
+        setup.secret = [run; 32];
+        let builder = Shared::new(Endpoint::new(setup, Builder::new()));
+        net.start(who, builder.clone());
+        net.give(who, Input::Claim(net.population.chain.slot(0)));
+        net.run_for(ms(200));
+        builder
+    };
+    start(&mut net, 1, &[]);
+    let claims = net.sent.iter().filter(|sent| sent.from == who && claim_in(sent).is_some());
+    let mut registrars = Vec::from_iter(claims.filter_map(|sent| net.population.at(sent.to)));
+    let restarted = registrars[0];
+    registrars.retain(|&it| it != restarted);
+    net.start_node(restarted, |_| true);
+    let second = start(&mut net, 2, &registrars);
+    assert_eq!(second.lock().role().right_to(0), Right::Pending);
+    (0..NODES).for_each(|peer| net.give(who, Input::Peer(net.population.contacts[peer])));
+    net.run_for(ms(1000));
+    assert_eq!(second.lock().role().right_to(0), Right::Refused);
 }
 
 /// Each side looks to its run as the whole network does when the other side is hostile and silent.
