@@ -4,7 +4,7 @@
 
 **Cause.** An accepted blob was held against the packets since the decision before it. Its own had come slots earlier.
 
-**Fix.** The longest packet and the header are kept for each undecided slot, from its announcement to its deadline.
+**Fix.** The longest packet and the header are kept for each undecided slot, from its announcement to its deadline. The newest slot stays open beyond that, since a tester showed that a clock which was 5 s fast otherwise failed the check.
 
 **Test.** `a_late_decision_is_judged_by_its_own_slot_and_not_by_the_quiet_ones_since`.
 

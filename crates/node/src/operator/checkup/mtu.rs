@@ -26,7 +26,8 @@ pub(in crate::operator) struct PathMtu {
     undecided: BTreeMap<u64, Period>,
 }
 
-/// What has come from a slot's announcement to its deadline.
+/// What has come from a slot's announcement to its deadline, or to the next announcement if that is later,
+/// as it is by a fast clock.
 struct Period {
     deadline: Time,
     longest_packet: usize,
@@ -68,7 +69,10 @@ impl Observer for PathMtu {
                 }
             }
             Input::Datagram { ref bytes, .. } => {
-                for open in self.undecided.values_mut().rev().take_while(|it| now <= it.deadline) {
+                let newest_first = self.undecided.values_mut().rev().enumerate();
+                for (_, open) in
+                    newest_first.take_while(|(age, it)| *age == 0 || now <= it.deadline)
+                {
                     open.longest_packet = open.longest_packet.max(bytes.len() + HEADERS_BYTES);
                 }
             }
@@ -98,7 +102,7 @@ impl Observer for PathMtu {
 mod tests {
     use larkspur_chain_view::finding::Outcome;
     use larkspur_chain_view::testing;
-    use larkspur_wire::SLOT;
+    use larkspur_wire::{HeaderId, SLOT};
 
     use super::*;
 
@@ -124,6 +128,22 @@ mod tests {
         assert_eq!(outcome(&[1325], false), Some(Outcome::Passed));
         assert_eq!(outcome(&[0], false), None, "a node that is cut off has another fault");
         assert_eq!(outcome(&[100], true), None);
+    }
+
+    #[test]
+    fn a_header_or_a_long_packet_counts_even_if_a_fast_clock_calls_it_late() {
+        let (info, from) = (testing::slot(0, Time(0)), ([192, 0, 2, 1], 1).into());
+        for (length, has_header) in [(100, true), (1400, false)] {
+            let mut mtu = PathMtu::new(NodeState::default(), Side::MIN);
+            mtu.input(info.start, &Input::Slot(info.clone().into()));
+            mtu.input(info.start, &Input::datagram(from, vec![0; 100].into()));
+            mtu.input(info.end(), &Input::datagram(from, vec![0; length].into()));
+            if has_header {
+                let kind = EventKind::ManifestKnown(HeaderId([1; 32]));
+                mtu.output(info.end(), &Output::Event(Event { slot: 0, kind }));
+            }
+            assert_eq!(mtu.judge(0).unwrap().outcome, Outcome::Passed);
+        }
     }
 
     #[test]
