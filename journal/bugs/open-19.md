@@ -2,7 +2,8 @@
 
 **Showed.** With a quarter of the default fallback of 7 MiB over a quarter of 50 Mbit/s, against 60% `ruthless`, 1 of 4 and 2 of 11 members missed on two seeds. On two more, the last was on time at 3.5 s (simulated, scaled down).
 
-**Cause.** The size is about all that such a downlink carries under attack. Polls and the manifest do not shrink as the blob does, so this run may be harsher than the full size, which was not run.
+**Cause.** The size is about all that such a downlink carries under attack. Polls and the manifest do not shrink as the blob does, so this run may be harsher than the full size.
+That passed: 139 of 139 members were on time, and the last at 3,358 ms (simulated, 10,000 validators with 50 Mbit/s down, 21.8% of a full blob, one slot, seed 13769).
 
 **Open.** The first seed passes with 15% of a full blob in place of 22%, and with the fallbacks for 150 and 250 Mbit/s. The size was measured at full scale, and was not changed on the word of a smaller run. Set builders' `holdable_bytes` for a margin.
 That the chain's own data ignores the size is [deadline-4](deadline-4.md).
