@@ -39,6 +39,7 @@ They all took an answer that shows nothing for a denial: silence, or "absent" fr
 
 **The rule** (`archive/denials.rs`). Only those who *would know* can deny a slot. A node whose folder is newer than the slot, or whose file was damaged, says *unknown*. Where one band is a blob, the wait ends when all have answered,
 or when those who would know outweigh the silent, by heads and by stake. A first few stand for all if four fifths of them answer and most would know. In a larger network one who would know is enough.
+The last 5% are not waited for in a network that has accepted nothing yet ([custody-85](bugs/custody-85.md)), nor 5% of the stake if most of it would know ([custody-86](bugs/custody-86.md)).
 Once a manifest shows that an awaited slot had a blob, the node seeks the whole of it if need be, as for an accepted one.
 The same rule holds for a new disk, after a restart, and for a running node. The folder keeps the outcome (`store/src/lacks.rs`), so a restart changes nothing.
 
@@ -50,8 +51,8 @@ The same rule holds for a new disk, after a restart, and for a running node. The
 | Let silence confirm no expiry that the folder has noted | Peers with the shorter period may never have heard of those slots, so a rolling lengthening stalled at its first node (real). Three attempts still do. |
 | A majority in large networks too | Silent colluders and one withheld blob would make 10,000 nodes unready. No single disk matters there. |
 
-**Cost.** While half of a small network is silent, by heads or by stake, each slot without a blob keeps the rest at 206, until enough answer or the slot expires. They still vote and serve.
-So it does a new disk among three validators of which one is down. A slot from before every validator's folder needs an answer from each: beside one stopped peer, four new folders on an idle chain were still at 206 after seven minutes (real). bb811bb2 takes *unknown* for silence, and its own new disks still say *absent*.
+**Cost.** While half of a small network is silent, by heads or by stake, each slot without a blob keeps the rest at 206, until enough answer or the slot expires ([custody-90](bugs/custody-90.md)). They still vote and serve.
+So it does a new disk among three validators of which one is down. A slot from before every validator's folder needs an answer from 95% or from each ([custody-89](bugs/custody-89.md)): beside one stopped peer, four new folders on an idle chain were still at 206 after seven minutes (real). bb811bb2 takes *unknown* for silence, and its own new disks still say *absent*.
 
 **What no rule can tell.** If most validators never had a blob, the chain has not accepted it, and all who have it are away, the rest see just what an empty slot shows. They say 200, and go on asking at growing intervals.
 A folder that is restored from a copy likewise cannot tell that it once had more. So the manual replaces disks only while all nodes are up.

@@ -2,7 +2,8 @@
 //! begins one anew. It is all in the names of empty files.
 //!
 //! - `since-TIME` says when the folder was new. One without it is taken to be older than every slot.
-//! - An empty file of columns says that the slot needs no wait.
+//! - An empty file of columns says that a rejected slot needs no wait.
+//! - `SLOT.denied` beside it says so of an undecided one, for which a crash in the slot leaves an empty file too.
 //! - `SLOT.lost` says that all who might have had the slot have denied it.
 //!
 //! Nothing is synced here. The next slot does that, and until then a power cut only undoes the note.
@@ -19,6 +20,8 @@ use crate::drafts::{band_name, file_name, parse_name};
 const SINCE: &str = "since-";
 /// The kind of the file that marks a slot as lost.
 pub(crate) const LOST: &str = "lost";
+/// The kind of the file that marks an undecided slot as denied.
+pub(crate) const DENIED: &str = "denied";
 
 /// Reads the notes. A folder that has no slot's file yet is noted as new at `now`.
 pub(crate) fn recall(folder: &dyn Folder, now: Time) -> Result<Past, DiskError> {
@@ -35,8 +38,8 @@ pub(crate) fn recall(folder: &dyn Folder, now: Time) -> Result<Past, DiskError> 
             now
         }
     };
-    let lost = files().filter(|&(_, kind)| kind == LOST).map(|(slot, _)| slot).collect();
-    Ok(Past { since, lost })
+    let marked = |mark| files().filter(|&(_, kind)| kind == mark).map(|(slot, _)| slot).collect();
+    Ok(Past { since, lost: marked(LOST), denied: marked(DENIED) })
 }
 
 /// Notes a slot's `lack`, and leaves any lines that are there.
@@ -46,6 +49,10 @@ pub(crate) fn note(folder: &dyn Folder, slot: u64, lack: Lack) -> io::Result<()>
         Lack::Unanswered if folder.length(&columns)? == 0 => folder.remove(&columns),
         Lack::Unanswered => Ok(()),
         Lack::Denied => folder.create(&columns).map(drop),
+        Lack::DeniedUndecided => {
+            let mark = folder.create(&file_name(slot, DENIED));
+            folder.create(&columns).and(mark).map(drop)
+        }
         Lack::Lost => folder.create(&file_name(slot, LOST)).map(drop),
     }
 }

@@ -41,12 +41,16 @@ impl Entry {
     pub fn is_awaited(&self, now: Time) -> bool {
         let is_suspended =
             self.retries.is_unheard && self.retries.unanswered >= FRUITLESS_ATTEMPTS_MAX;
-        let was_cut_off = self.retries.was_cut_off && !is_suspended && now >= self.info.end();
+        let was_cut_off = self.retries.was_cut_off
+            && !is_suspended
+            && !self.retries.denials.were_timely
+            && now >= self.info.end();
         let may_have_missed = match self.outcome {
             _ if self.is_expired => false,
             Some(Outcome::NoBlob) if is_suspended => false,
             Some(Outcome::NoBlob) => self.may_have_lost && self.has_lost_file || was_cut_off,
             Some(Outcome::Accepted(_)) => false,
+            None if self.retries.was_denied && !self.has_lost_file => was_cut_off,
             None => self.may_have_lost || was_cut_off,
         };
         let has_source = self.info.validators.len() > 1 || self.unchecked().is_some();
@@ -58,6 +62,9 @@ impl Entry {
         match &self.retries {
             _ if self.is_lost(now) => Some(Lack::Lost),
             _ if self.accepted().is_some() => None,
+            retries if retries.denials.end_wait() && self.outcome.is_none() => {
+                Some(Lack::DeniedUndecided)
+            }
             retries if retries.denials.end_wait() => {
                 (self.has_lost_file || retries.was_cut_off).then_some(Lack::Denied)
             }

@@ -5,12 +5,16 @@
 //! is a blob, those who know of none must outnumber those who have not answered, unless all have. In a larger
 //! one, where the colluders may be silent for good, one of them is enough.
 //!
-//! Invariant: silence ends no wait, except for a slot that the node already takes for expired.
+//! The share that may always be down is not waited for in two cases: if it is that small by stake, and those
+//! who know of no blob have most of the stake, and in a network that has yet to accept a blob, where nobody would know.
+//!
+//! Invariant: silence alone ends no wait, except for a slot that the node already takes for expired.
 //! In a large network it suspends one until a peer speaks of that slot or a
 //! later one, since a node that hears nobody is unready for that reason.
 
 use std::collections::BTreeMap;
 
+use larkspur_verdict::DOWN_MAX;
 use larkspur_wire::{Declined, Time, Timing, Validator, ValidatorSet};
 
 use super::inventory::{Entry, Inventory};
@@ -28,6 +32,8 @@ pub(super) struct Denials {
     fruitless: u8,
     /// Whether peers have not refuted that it has expired, which then holds for all older slots.
     pub show_expiry: bool,
+    /// Whether they were enough before the slot's end, when no wait for it had begun.
+    pub were_timely: bool,
 }
 
 impl Denials {
@@ -46,13 +52,31 @@ impl Denials {
         validators.numbers().iter().all(|peer| self.deniers.contains_key(peer))
     }
 
-    /// Whether those who would know outweigh those who have not answered, by heads and by stake.
-    fn outweigh_silence(&self, validators: &ValidatorSet) -> bool {
-        let [knowing, silent] = [Some(&true), None].map(|word| {
-            validators.numbers().iter().copied().filter(move |peer| self.deniers.get(peer) == word)
-        });
-        knowing.clone().count() > silent.clone().count()
-            && validators.stake_of(knowing) > validators.stake_of(silent)
+    /// The shares of the heads and of the stake of those whose `word` is that they would know, or would not,
+    /// or who have not answered.
+    fn shares(&self, validators: &ValidatorSet, word: Option<bool>) -> (f64, f64) {
+        let all = validators.numbers().iter().copied();
+        let peers = all.filter(|peer| self.deniers.get(peer).copied() == word);
+        (
+            peers.clone().count() as f64 / validators.len() as f64,
+            validators.stake_of(peers) as f64 / validators.total_stake() as f64,
+        )
+    }
+
+    /// Whether those who would know outweigh those who have not answered, by heads and by stake. Keys may be
+    /// cheap, so heads with next to no stake do not count against most of it, if that is not the node's alone.
+    fn outweigh_silence(&self, validators: &ValidatorSet, me: Validator) -> bool {
+        let (knowing_heads, knowing_stake) = self.shares(validators, Some(true));
+        let (silent_heads, silent_stake) = self.shares(validators, None);
+        let has_witness = self.deniers.iter().any(|(&peer, &would_know)| would_know && peer != me);
+        knowing_heads > silent_heads && knowing_stake > silent_stake
+            || has_witness && knowing_stake > 0.5 && silent_stake <= DOWN_MAX
+    }
+
+    /// Whether no more have failed to answer than may always be down, by heads and by stake.
+    fn are_from_nearly_all(&self, validators: &ValidatorSet) -> bool {
+        let (heads, stake) = self.shares(validators, None);
+        heads.max(stake) <= DOWN_MAX
     }
 }
 
@@ -65,8 +89,14 @@ impl Entry {
         !self.had_damage && (!has_missed_it || since <= self.announced.start) || has_learned
     }
 
-    /// Takes in the `replies` to an attempt that has found nothing.
-    pub fn count_denials(&mut self, env: &Env, since: Time, ending: Ending, replies: &Replies) {
+    /// Takes in the `replies` to an attempt that has found nothing. The slot may be from `before_launch`.
+    pub fn count_denials(
+        &mut self,
+        env: &Env,
+        (since, before_launch): (Time, bool),
+        ending: Ending,
+        replies: &Replies,
+    ) {
         let (would_know, validators) = (self.would_know(since), &self.info.validators);
         let expects_absence = self.is_rejected() || self.is_expired;
         let is_absence_expiry = self.accepted().is_some() || replies.has(Declined::Expired);
@@ -75,11 +105,13 @@ impl Entry {
         let is_denied = !self.is_band_a_blob && deniers().any(|(_, would_know)| would_know) || {
             denials.deniers.extend(deniers().chain([(env.me().validator, would_know)]));
             denials.are_from_all(validators)
-                || denials.outweigh_silence(validators)
+                || denials.outweigh_silence(validators, env.me().validator)
+                || before_launch && denials.are_from_nearly_all(validators)
                 || is_answered && replies.most_would_know(validators)
         };
         if is_denied || denials.are_enough() {
             self.retries.is_unheard = false;
+            denials.were_timely |= env.now() < self.info.end();
             let is_plain = expects_absence && (is_answered || replies.gist() == Gist::Denial);
             let count = if is_plain { FRUITLESS_ATTEMPTS_MAX } else { 1 };
             denials.fruitless = denials.fruitless.saturating_add(count);
@@ -97,6 +129,14 @@ impl Entry {
 }
 
 impl Inventory {
+    /// Whether `slot` is older than the folder, and the chain has rejected all such slots. Nothing then shows
+    /// that the network was running before.
+    pub fn is_before_launch(&self, slot: u64) -> bool {
+        let is_older = |entry: &Entry| entry.announced.start < self.folder_since;
+        self.entries.get(&slot).is_some_and(is_older)
+            && self.entries.values().filter(|entry| is_older(entry)).all(Entry::has_no_blob)
+    }
+
     /// What to tell a validator that asks for lines of `slot` which the node lacks.
     pub fn reason_for_lack(&self, slot: u64) -> Declined {
         match self.entries.get(&slot).filter(|entry| !entry.is_expired) {

@@ -25,6 +25,12 @@ pub(super) fn row_has_until(info: &SlotInfo) -> Time {
     repairs_from(info) + REPAIR_TIME_MIN
 }
 
+/// The first time from `now` on in this slot at which no node keeps quiet, whatever its deadline is.
+pub(super) fn last_call(info: &SlotInfo, now: Time) -> Option<Time> {
+    let next_quiet = info.end() - QUIET_LEAD;
+    (now < next_quiet).then(|| now.max(next_quiet - REPAIR_TIME_MIN))
+}
+
 impl Inventory {
     /// The latest slot that has started, or is about to.
     pub fn current(&self, now: Time) -> Option<&Entry> {

@@ -9,7 +9,7 @@ use larkspur_wire::Time;
 
 use super::denials::Denials;
 use super::inventory::{Entry, Inventory};
-use super::quiet::repairs_from;
+use super::quiet::{last_call, repairs_from};
 use super::replies::Replies;
 use crate::endpoint::Env;
 use crate::tuning::archive::{
@@ -59,6 +59,8 @@ pub(super) struct Retries {
     deliveries_at_miss: u64,
     /// Whether an earlier run has counted it as lost.
     pub was_lost: bool,
+    /// Whether an earlier run has ended its wait while the chain had yet to decide.
+    pub was_denied: bool,
     pub denials: Denials,
     /// Whether an attempt has met too much silence to tell a slot without a blob from one that the node has missed.
     pub was_cut_off: bool,
@@ -156,6 +158,7 @@ impl Inventory {
         let now = env.now();
         self.learn_expiry(env, slot, ending, replies);
         let is_doubted_expiry = self.doubted_expiry(now) == Some(slot);
+        let folder = (self.folder_since, self.is_before_launch(slot));
         let Some(entry) = self.entries.get_mut(&slot) else { return };
         // Holders are sought only for what the chain has accepted, and can be had.
         let has_other_ways = entry.accepted().is_some() && entry.lacks_a_sound_line();
@@ -167,7 +170,7 @@ impl Inventory {
                 let retries = &mut entry.retries;
                 (retries.denials, retries.was_lost, retries.is_unheard) = Default::default();
             }
-            _ => entry.count_denials(env, self.folder_since, ending, replies),
+            _ => entry.count_denials(env, folder, ending, replies),
         }
         let retries = &mut entry.retries;
         if retries.is_unheard {
@@ -197,6 +200,14 @@ impl Inventory {
             }
         }
         entry.due_at = now + entry.wait(now, is_doubted_expiry);
+        // Peers with a later deadline deny nothing for longer, which must not look like a cut.
+        if entry.retries.was_cut_off
+            && !entry.retries.denials.are_enough()
+            && entry.header.is_none()
+            && let Some(at) = last_call(&entry.info, now)
+        {
+            entry.due_at = entry.due_at.min(at);
+        }
         entry.retries.attempts = entry.retries.attempts.saturating_add(1);
         if are_peers_back {
             self.peers_are_back(now, have_come);

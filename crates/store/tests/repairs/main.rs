@@ -6,6 +6,7 @@ mod histories;
 mod net;
 mod queues;
 mod readiness;
+mod settling;
 mod slowness;
 mod timings;
 mod ways;

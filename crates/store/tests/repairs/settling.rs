@@ -1,0 +1,117 @@
+//! Slots that never had a blob keep no node unready for long, although some peers are silent.
+
+use std::ops::Range;
+
+use larkspur_protocol::Input;
+use larkspur_wire::{SlotInfo, Timing, ValidatorSet};
+
+use crate::net::{TestNet, identity};
+use crate::{READY, network, set, timing};
+
+fn assert_stay_ready(net: &mut TestNet, nodes: Range<usize>, seconds: Range<u64>) {
+    for second in seconds {
+        net.run_until(second);
+        for who in nodes.clone() {
+            assert_eq!(net.hosts[who].backlog, READY, "node {who} is unready at {second} s");
+        }
+    }
+}
+
+/// All but one of `size` validators first start after the chain's second slot.
+fn launch_with_one_down(size: usize) {
+    let mut net = network(0, Timing::DEFAULT, [set(0, 0..size)]);
+    (0..size).for_each(|who| net.hosts[who].is_down = true);
+    net.run_until(22);
+    net.lengths = vec![1000; 20];
+    (1..size).for_each(|who| net.wipe(who));
+    assert_stay_ready(&mut net, 1..size, 72..96);
+}
+
+#[test]
+fn a_new_network_gets_ready_with_a_twentieth_down() {
+    launch_with_one_down(20);
+    launch_with_one_down(64);
+}
+
+#[test]
+#[ignore = "known bug custody-89: is unready at"]
+fn a_new_network_of_four_gets_ready_with_one_down() {
+    launch_with_one_down(4);
+}
+
+#[test]
+fn new_disks_wait_for_one_keeper_in_twenty_unless_the_chain_has_rejected_everything() {
+    let mut net = network(60, Timing::DEFAULT, [set(0, 0..20)]);
+    net.run_until(35);
+    net.decisions[..2].iter_mut().for_each(|(_, accepted)| *accepted = None);
+    net.hosts[0].is_down = true;
+    (1..20).for_each(|who| net.wipe(who));
+    net.run_until(155);
+    assert!(net.hosts[1..20].iter().all(|host| host.backlog.pending >= 3));
+}
+
+#[test]
+fn stopped_validators_with_little_stake_keep_nobody_unready() {
+    let stakes = (0..12).map(|who| (identity(who), if who < 4 { 4000 } else { 4 }));
+    let mut net = network(2, timing(4, 2), [ValidatorSet::staked(0, stakes).unwrap()]);
+    net.run_until(11);
+    (4..12).for_each(|who| net.hosts[who].is_down = true);
+    assert_stay_ready(&mut net, 0..4, 60..120);
+    net.restart(0, 0);
+    assert_stay_ready(&mut net, 0..4, 128..160);
+}
+
+#[test]
+fn the_richest_validator_waits_for_what_it_missed_while_cut_off() {
+    let stakes = (0..4).map(|who| (identity(who), if who == 0 { 4000 } else { 4 }));
+    let mut net = network(60, Timing::DEFAULT, [ValidatorSet::staked(0, stakes).unwrap()]);
+    net.decides = false;
+    net.run_until(23);
+    net.tamper = Box::new(|from, to, bytes| (from != 0 && to != 0).then_some(bytes));
+    net.run_until(95);
+    assert!(net.hosts[0].backlog.pending >= 4);
+}
+
+#[test]
+fn nodes_stay_ready_beside_peers_with_a_later_deadline() {
+    for (old_s, new_s, decides) in [(9, 2, true), (9, 2, false), (11, 1, true), (8, 4, true)] {
+        let mut net = network(0, timing(12, old_s), [set(0, 0..4)]);
+        net.run_until(23);
+        (net.chain.network.timing, net.without_client) = (timing(12, new_s), 2..4);
+        net.decides = decides;
+        (0..2).for_each(|who| net.restart(who, 0));
+        for slot in 2..25 {
+            let info = SlotInfo { timing: timing(12, old_s), ..(*net.chain.slot(slot)).clone() };
+            (2..4).for_each(|who| net.give(who, Input::Slot(info.clone().into())));
+            if slot >= 8 {
+                assert_stay_ready(&mut net, 0..2, 12 * slot..12 * slot + 11);
+            }
+            net.run_until(12 * slot + 11);
+        }
+    }
+}
+
+#[test]
+fn a_restart_does_not_wait_again_for_undecided_slots_without_a_blob() {
+    for down in [0, 1] {
+        let mut net = network(0, Timing::DEFAULT, [set(0, 0..4)]);
+        net.decides = false;
+        net.run_until(12 * 64 - 1);
+        (0..down).for_each(|who| net.hosts[who].is_down = true);
+        net.lengths = vec![1000; 80];
+        net.run_until(12 * 67 - 1);
+        net.restart(3, 0);
+        assert_stay_ready(&mut net, 3..4, 12 * 69 - 1..12 * 72);
+    }
+}
+
+#[test]
+#[ignore = "known bug custody-90: is unready at"]
+fn a_withheld_blob_leaves_nodes_ready_among_silent_colluders() {
+    let mut net = network(2, Timing::DEFAULT, [set(0, 0..10)]);
+    net.run_until(23);
+    (4..10).for_each(|who| net.hosts[who].is_down = true);
+    net.run_until(35);
+    net.lengths = vec![1000; 20];
+    assert_stay_ready(&mut net, 0..4, 96..120);
+}

@@ -1,0 +1,11 @@
+# custody-90: silent colluders and a withheld blob keep a small network at 206
+
+**Shows.** With under 256 validators, of which half or more keep silent, a slot without a blob keeps the rest at 206 until it expires (in virtual time). They vote and serve.
+
+**Cause.** They see just what nodes see that were cut off together while the others got a blob ([custody-74](custody-74.md)). [The rule for waiting](../repair.md#when-a-wait-ends) prefers the blob to readiness.
+
+**Tried.** [custody-86](custody-86.md) ends the wait if the silent have at most 5% of the stake. The earlier rule, by which any denial ended it, lost blobs.
+
+**Test.** `a_withheld_blob_leaves_nodes_ready_among_silent_colluders`, marked.
+
+**Found by.** The author of that rule, by reading.
