@@ -92,6 +92,16 @@ fn nodes_stay_ready_beside_peers_with_a_later_deadline() {
 }
 
 #[test]
+#[ignore = "known bug custody-91: is unready at"]
+fn a_node_stays_ready_just_after_a_restart_with_a_shorter_deadline() {
+    let mut net = network(0, timing(12, 9), [set(0, 0..4)]);
+    net.run_until(24);
+    net.chain.network.timing = timing(12, 2);
+    net.restart(0, 0);
+    assert_stay_ready(&mut net, 0..1, 27..36);
+}
+
+#[test]
 fn a_restart_does_not_wait_again_for_undecided_slots_without_a_blob() {
     for down in [0, 1] {
         let mut net = network(0, Timing::DEFAULT, [set(0, 0..4)]);
