@@ -13,7 +13,7 @@ A start copies back the files that `data_dir` lacks, and then goes on as from an
 | Danger | Answer |
 |---|---|
 | Two gateways on one archive | Each has the cells of its own key. Nobody takes over another's queue, so they need no agreement. |
-| A restored archive has the cell of a put that has since failed | The note `ended` has the range of tickets that this `data_dir` has seen end. In that range only its own files count. |
+| A restored archive has the cell of a put that has since failed | The note `ended` has the range of tickets that this `data_dir` has seen end. In that range a cell counts only if its put has no outcome, once those are repaired from the notes. |
 | A wiped gateway is first started with a wrong key or archive | `ended` is a range, and not a bound, so it does not hide the older cells. |
 | A write that got no answer takes effect later | The put is not taken back, and the write is repeated. Its cell then rests for an hour before another put gets it. |
 | The volume is not mounted | The archive's identity is checked after each copy and each read. |

@@ -22,6 +22,7 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
+use super::Outcomes;
 use super::task::insist;
 use crate::refusal::PutRefusal;
 use crate::retrieval::archive::ArchiveError;
@@ -165,7 +166,7 @@ impl Mirror {
         self.state.lock().next.next_power_of_two().max(CELLS_MIN)
     }
 
-    /// Notes in `data_dir` that the put of `ticket` is ending, so that only its file can bring it back.
+    /// Notes in `data_dir` that the put of `ticket` is ending, so that its cell cannot bring it back once it has an outcome.
     pub(super) async fn note_end(&self, ticket: &Ticket) {
         let note = {
             let (ended, serial) = (&mut self.state.lock().ended, ticket.serial);
@@ -267,7 +268,7 @@ impl Mirror {
 
     /// Gives `data_dir` the files of the queue that it has lost, however long that takes. It comes
     /// before all else that a run does with its mirror.
-    pub(super) async fn restore(&self, now: &(dyn Fn() -> Time + Sync)) {
+    pub(super) async fn restore(&self, outcomes: &Outcomes, now: &(dyn Fn() -> Time + Sync)) {
         let notebook = &self.ledger.notebook;
         if !notebook.has_files() {
             return;
@@ -286,12 +287,16 @@ impl Mirror {
             .and_then(|(least, greatest)| Some(least.parse().ok()?..=greatest.parse().ok()?));
         let _restoring = self.restoring.lock().await;
         let (count, labels) = insist(|| self.labels()).await;
-        let is_lost = |label: &Label| {
+        let mut lost = Vec::new();
+        for (cell, label) in labels.iter().filter(|(_, label)| !known.contains(&label.file)) {
             let ticket = [PAYLOADS, SHARES].iter().find_map(|folder| ticket_in(folder, label));
-            let has_ended = |serial| ended.as_ref().is_some_and(|ended| ended.contains(&serial));
-            !known.contains(&label.file) && ticket.is_some_and(|ticket| !has_ended(ticket.serial))
-        };
-        let lost = Vec::from_iter(labels.keys().copied().filter(|cell| is_lost(&labels[cell])));
+            let Some(Ticket { id, serial, .. }) = ticket else { continue };
+            // The note alone proves nothing: a copy of a live folder may have listed the files before it read that.
+            let may_have_ended = ended.as_ref().is_some_and(|ended| ended.contains(&serial));
+            if !may_have_ended || !insist(|| outcomes.may_have(id)).await {
+                lost.push(*cell);
+            }
+        }
         if !lost.is_empty() {
             tracing::warn!(files = lost.len(), "the archive has queued puts that `data_dir` lacks");
         }

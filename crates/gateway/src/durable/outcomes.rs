@@ -132,6 +132,15 @@ impl Outcomes {
         }
     }
 
+    /// Whether `id` has an outcome, or damage hides whether it has.
+    pub async fn may_have(&self, id: PutId) -> Result<bool, PutRefusal> {
+        match self.find(id).await {
+            Ok(outcome) => Ok(outcome.is_some()),
+            Err(PutRefusal::Unsure) => Err(PutRefusal::Unsure),
+            Err(_) => self.stored(id).await.map(|_| true),
+        }
+    }
+
     /// Holds the archive against the notes, until it is dropped.
     pub async fn keep_checking(&self) {
         let mut unchecked = VecDeque::from_iter(self.slots().await.into_iter().rev());

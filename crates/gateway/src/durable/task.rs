@@ -66,7 +66,7 @@ impl Gateway {
         let mut tasks = JoinSet::new();
         self.trails.recall((self.clock)()).await;
         // Every line is whole before any offer is made, or a put could pass an earlier one.
-        Box::pin(self.mirror.restore(&|| (self.clock)())).await;
+        Box::pin(self.mirror.restore(&self.outcomes, &|| (self.clock)())).await;
         let (tickets, shares) = self.recall_tickets().await;
         let last = tickets.last().map_or(0, |ticket| ticket.serial);
         self.recalled_serial.send_modify(|serial| *serial = Some(last));

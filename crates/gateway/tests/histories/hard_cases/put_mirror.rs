@@ -397,3 +397,42 @@ async fn a_put_with_no_trail_waits_for_a_slow_ledger() {
     assert_in_order(&running, &[batch()]).await;
     assert_eq!(world.chain.truth().published[&batch().digest], 1);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_copy_of_a_live_folder_hides_no_put() {
+    let (world, shelf, files) = world_and_files().await;
+    let (running, line, short) = (world.start(&shelf, USUAL), batches(8), numbered(2));
+    running.gateway.put_durably(&client(1), short[0].clone()).await.unwrap();
+    queue_all(&running, &client(0), &line).await;
+    running.gateway.put_durably(&client(1), short[1].clone()).await.unwrap();
+    while !matches!(running.status(&short[1]).await, Some(PutStatus::Published(_))) {
+        sleep(SECOND / 4).await;
+    }
+    assert!(matches!(running.status(&line[7]).await, Some(PutStatus::Queued { .. })), "set-up");
+    drop(running);
+    // The copy listed that folder before the puts came.
+    let mut copy = files.copy();
+    copy.retain(|name, _| !name.starts_with("puts/"));
+    files.restore(copy);
+    let running = world.start(&shelf, USUAL);
+    sleep(10 * SLOT).await;
+    assert_in_order(&running, &line).await;
+    assert!(world.chain.truth().published.values().all(|copies| *copies == 1));
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "known bug puts-35: BROKEN: the put is refused"]
+async fn a_put_after_a_restart_on_a_late_chain_is_confirmed() {
+    for is_control in [true, false] {
+        let (world, shelf, _) = world_and_files().await;
+        let setup = Setup { decisions_late: 3 * SLOT, ..USUAL };
+        let running = world.start(&shelf, setup);
+        sleep(5 * SLOT).await;
+        if !is_control {
+            assert!(timeout(SECOND, running.put(&numbered(1)[0])).await.is_err(), "set-up");
+        }
+        drop(running);
+        let answer = world.start(&shelf, setup).gateway.put(&client(0), &batch()).await;
+        demand(is_control, answer.is_ok(), "the put is refused");
+    }
+}
