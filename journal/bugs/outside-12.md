@@ -8,6 +8,6 @@
 
 **Test.** `a_late_decision_is_judged_by_its_own_slot_and_not_by_the_quiet_ones_since`.
 
-**Cost.** A slot that is announced after its start shows nothing.
+**Cost.** A slot that is announced after its start shows nothing, and as before, a run's first decision cannot fail the check.
 
 **Found by.** A tester.

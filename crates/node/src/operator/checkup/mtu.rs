@@ -24,6 +24,8 @@ pub(in crate::operator) struct PathMtu {
     /// The length of the packets that bring a header. A path that passes these is not at fault.
     page_packet: usize,
     undecided: BTreeMap<u64, Period>,
+    /// Whether a slot has been decided in this run. In the first, the builder may not know the node yet.
+    is_settled: bool,
 }
 
 /// What has come from a slot's announcement to its deadline, or to the next announcement if that is later,
@@ -37,7 +39,7 @@ struct Period {
 impl PathMtu {
     pub fn new(state: NodeState, side: Side) -> Self {
         let page_packet = PAGE_OVERHEAD_BYTES + Header::BYTES + proven_page_bytes(side);
-        Self { state, page_packet, undecided: BTreeMap::new() }
+        Self { state, page_packet, undecided: BTreeMap::new(), is_settled: false }
     }
 
     /// What `slot` shows, whose blob has been accepted. A later one can show that a fault is over.
@@ -47,7 +49,7 @@ impl PathMtu {
             return Some(Check::Mtu.passed("long packets get in"));
         }
         let longest = self.undecided.get(&slot)?.longest_packet;
-        (longest > 0).then(|| {
+        (longest > 0 && self.is_settled).then(|| {
             Check::Mtu.failed(format!(
                 "the chain accepted a blob, but no header came, nor any packet over {longest} bytes: \
                  if a tunnel or a firewall drops long packets or fragments, let 1,500 bytes through"
@@ -84,6 +86,7 @@ impl Observer for PathMtu {
                     self.state.update(|snapshot| _ = snapshot.findings.insert(Check::Mtu, finding));
                 }
                 self.undecided = self.undecided.split_off(&slot.saturating_add(1));
+                self.is_settled = true;
             }
             _ => {}
         }
@@ -109,7 +112,7 @@ mod tests {
     /// What slot 0 shows, if each slot from it on has been announced `late` and brought one of these packets.
     fn outcome(packets: &[usize], is_late: bool) -> Option<Outcome> {
         let mut mtu = PathMtu::new(NodeState::default(), Side::MIN);
-        mtu.page_packet = 1325;
+        (mtu.page_packet, mtu.is_settled) = (1325, true);
         for (slot, &packet) in (0..).zip(packets) {
             let info = testing::slot(slot, Time(0) + SLOT * slot as u32);
             let now = if is_late { info.deadline() } else { info.start };
