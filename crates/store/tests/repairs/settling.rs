@@ -3,10 +3,11 @@
 use std::ops::Range;
 
 use larkspur_protocol::Input;
-use larkspur_wire::{SlotInfo, Timing, ValidatorSet};
+use larkspur_store::Folder;
+use larkspur_wire::{Message, SLOT, SlotInfo, Time, Timing, ValidatorSet};
 
 use crate::net::{TestNet, identity};
-use crate::{READY, network, set, timing};
+use crate::{READY, message, network, set, timing};
 
 fn assert_stay_ready(net: &mut TestNet, nodes: Range<usize>, seconds: Range<u64>) {
     for second in seconds {
@@ -124,4 +125,59 @@ fn a_withheld_blob_leaves_nodes_ready_among_silent_colluders() {
     net.run_until(35);
     net.lengths = vec![1000; 20];
     assert_stay_ready(&mut net, 0..4, 96..120);
+}
+
+const RESTART_S: u64 = 12 * 563 + 7;
+
+/// The chain has rejected 250 slots, and has then stood still for an hour. Four new nodes learn of those slots,
+/// and follow four with blobs. At [`RESTART_S`] so many go `down`, and node 0 restarts with two hours of custody.
+fn restart_after_a_standstill(down: usize) -> TestNet {
+    let (rejected, resumed) = (0..250, 560);
+    let mut net = network(0, Timing::DEFAULT, [set(0, 0..4)]);
+    net.chain.genesis = net.chain.genesis - SLOT * (resumed as u32 - 1);
+    (net.without_client, net.decides) = (0..4, false);
+    net.decisions = rejected.clone().map(|slot| (slot, None)).collect();
+    for who in 0..4 {
+        net.give(who, Input::Joined(rejected.clone().map(|slot| net.chain.slot(slot)).collect()));
+        rejected.clone().for_each(|slot| net.give(who, Input::Decided { slot, accepted: None }));
+    }
+    // Only node 0 hears denials before those slots leave the hour, as if it had been the quickest.
+    net.tamper = Box::new(|_, to, bytes| {
+        (to == 0 || !matches!(message(&bytes), Some(Message::Decline { .. }))).then_some(bytes)
+    });
+    net.run_until(12 * resumed - 9);
+    net.without_client = 0..0;
+    net.run_until(12 * resumed - 1);
+    net.tamper = Box::new(|_, _, bytes| Some(bytes));
+    (net.lengths, net.decides) = (vec![1000; 600], true);
+    net.run_until(RESTART_S);
+
+    (4 - down..4).for_each(|who| net.hosts[who].is_down = true);
+    net.chain.network.timing = Timing::new(12_000, 4000, None, 7200).unwrap();
+    // A restart would join with every number since the genesis, also those that the chain has skipped.
+    let genesis = std::mem::replace(&mut net.chain.genesis, Time(u64::MAX / 2));
+    net.restart(0, 0);
+    net.chain.genesis = genesis;
+    let slots = rejected.chain(resumed..=resumed + 4);
+    // That left the join empty, so this notes the period as a join with all slots would.
+    let folder = &net.hosts[0].folder;
+    let oldest =
+        folder.list().unwrap().iter().filter_map(|name| name.get(..10)?.parse().ok()).min();
+    folder.create(&format!("period-7200-{}", net.chain.start_of(oldest.unwrap()).0)).unwrap();
+    net.give(0, Input::Joined(slots.map(|slot| net.chain.slot(slot)).collect()));
+    net
+}
+
+#[test]
+#[ignore = "known bug custody-92: node 0 is unready at"]
+fn a_longer_period_does_not_wait_for_each_old_slot_without_a_blob() {
+    let mut net = restart_after_a_standstill(0);
+    assert_stay_ready(&mut net, 0..1, RESTART_S + 36..RESTART_S + 60);
+}
+
+#[test]
+#[ignore = "known bug custody-92: node 0 is unready at"]
+fn a_longer_period_does_not_wait_for_a_stopped_peer_on_slots_that_all_had_denied() {
+    let mut net = restart_after_a_standstill(1);
+    assert_stay_ready(&mut net, 0..1, RESTART_S + 120..RESTART_S + 144);
 }
