@@ -134,10 +134,18 @@ impl Outcomes {
 
     /// Whether `id` has an outcome, or damage hides whether it has.
     pub async fn may_have(&self, id: PutId) -> Result<bool, PutRefusal> {
-        match self.find(id).await {
+        let (was_whole, mut found) = (self.is_whole(), self.find(id).await);
+        if matches!(found, Ok(None)) && !was_whole {
+            self.gets_whole().await?;
+            found = self.find(id).await;
+        }
+        match found {
             Ok(outcome) => Ok(outcome.is_some()),
             Err(PutRefusal::Unsure) => Err(PutRefusal::Unsure),
-            Err(_) => self.stored(id).await.map(|_| true),
+            Err(error) => match self.ledger.archive.outcome(id).await {
+                Err(ArchiveError::Missing | ArchiveError::Unreachable) => Err(error),
+                _ => Ok(true),
+            },
         }
     }
 

@@ -134,6 +134,43 @@ async fn a_restored_archive_revives_no_failed_put() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_repair_of_outcomes_that_was_cut_short_revives_no_failed_put() {
+    let (world, files) = (unsteady_world(0, 0.0).await, Arc::new(Memory::default()));
+    let shelf = Shelf::beside(Notebook::new(files.clone()));
+    let running = world.start(&shelf, USUAL);
+    running.queue(&batch()).await;
+    let backup = shelf.disk.lock().objects.clone();
+    sleep(12 * USUAL.patience).await;
+    let told = running.status(&batch()).await;
+    assert!(matches!(told, Some(PutStatus::Failed(_))), "set-up: {told:?}");
+    drop(running);
+    shelf.disk.lock().objects = backup;
+    // Later notes need repair too, but for the newest, which is as far as the last run got.
+    let mut notes = files.copy();
+    let note = notes.iter().find(|(name, _)| name.starts_with("outcomes/")).unwrap().1;
+    let note = String::from_utf8(note.clone()).unwrap();
+    for (slot, other) in (1000..).zip(numbered(40)) {
+        let note = note.replace(&batch().id().to_string(), &other.id().to_string());
+        notes.insert(format!("outcomes/{slot}"), note.into());
+    }
+    notes.insert("outcomes/2000".into(), Vec::new());
+    files.roll_back(notes);
+    let running = world.start(&shelf, USUAL);
+    sleep(SLOT).await;
+    assert_eq!(running.status(&batch()).await, told);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_archive_that_is_away_does_not_show_that_a_put_has_ended() {
+    let (world, shelf, _) = world_and_files().await;
+    let running = world.start(&shelf, USUAL);
+    running.put(&numbered(1)[0]).await;
+    assert_eq!(running.gateway.outcomes.may_have(batch().id()).await, Ok(false), "set-up");
+    shelf.disk.lock().objects.clear();
+    assert!(running.gateway.outcomes.may_have(batch().id()).await.is_err());
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_damaged_mirror_fails_one_put_and_hides_no_other() {
     let (world, shelf, files) = world_and_files().await;
     let line = numbered(20);
