@@ -435,10 +435,14 @@ async fn a_put_with_no_trail_waits_for_a_slow_ledger() {
     assert_eq!(world.chain.truth().published[&batch().digest], 1);
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_slow_copy_of_a_live_folder_hides_no_put() {
+/// Restores a slow copy of the live folder under a queued line, whose last put `is_a_retry` of one that had failed.
+async fn restore_a_slow_copy(is_a_retry: bool) {
     let (world, shelf, files) = world_and_files().await;
     let (running, line, short) = (world.start(&shelf, USUAL), batches(8), numbered(2));
+    if is_a_retry {
+        let failure = crate::retrieval::archive::outcomes::Outcome::Failed("too late".into());
+        running.gateway.ledger.archive.put_outcome(line[7].id(), 0, &failure).await.unwrap();
+    }
     running.gateway.put_durably(&client(1), short[0].clone()).await.unwrap();
     queue_all(&running, &client(0), &line).await;
     running.gateway.put_durably(&client(1), short[1].clone()).await.unwrap();
@@ -453,8 +457,21 @@ async fn a_slow_copy_of_a_live_folder_hides_no_put() {
     files.restore(copy);
     let running = world.start(&shelf, USUAL);
     sleep(10 * SLOT).await;
+    let is_published = matches!(running.status(&line[7]).await, Some(PutStatus::Published(_)));
+    demand(!is_a_retry, is_published, "the queued put is dropped");
     assert_in_order(&running, &line).await;
     assert!(world.chain.truth().published.values().all(|copies| *copies == 1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_copy_of_a_live_folder_hides_no_put() {
+    restore_a_slow_copy(false).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "known bug puts-37: BROKEN: the queued put is dropped"]
+async fn a_slow_copy_of_a_live_folder_hides_no_retry() {
+    restore_a_slow_copy(true).await;
 }
 
 #[tokio::test(start_paused = true)]
