@@ -44,7 +44,8 @@ check(emptied.health() == 206, "an archive that was removed counts as another on
 next(emptied.data.glob("gateway/*/archive")).unlink()
 fleet.wait_until_ready([emptied])
 for gateway in gateways:
-    check(gateway.metric("gateway_mended_total") > 0 and gateway.health() == 200, f"{gateway.name} shows the mending")
+    mended, (status, health) = gateway.metric("gateway_mended_total"), call(gateway.port, "/health")
+    check(mended > 0 and status == 200, f"{gateway.name} shows the mending: {mended:.0f} times, and {health!r}")
 check(call(flipped.port, f"/proof/{next(iter(own))}")[0] == 200, "and a proof can still be made")
 
 segments = objects(flipped, f"blobs/{slots_of(own)[0]}/0")

@@ -103,6 +103,12 @@ impl Keeper {
         let facts = self.restore_facts(&record, listing, !owed.is_empty()).await;
         let blob = Blob::new(self.ledger.clone(), record.clone(), ReadClass::Background);
         let bytes = blob.restore(&owed).await;
+        // Earlier versions kept nothing of a blob that lists nothing, and so had no receipt for its table.
+        let was_never_kept =
+            owed == [Receipt::All].into() && listing.table.entries().next().is_none();
+        if bytes.is_ok() && ((blob.has_written() && !was_never_kept) || had_lost_receipts) {
+            self.note_mended(slot);
+        }
         if wants_all && !wanted.is_covered_by(&owed) {
             // A confirmed put that is lost is damage, even in a slot that has yet to be copied whole.
             if matches!(bytes, Ok(_) | Err(CopyError::Archive(ArchiveError::Unreachable))) {
@@ -111,16 +117,12 @@ impl Keeper {
             // Reading a blob that cannot be written would only load the custodians.
             archive.probe().await?;
             blob.keep(&wanted.receipts).await?;
-            *trouble = Trouble::Damaged;
+            if std::mem::replace(trouble, Trouble::Damaged) == Trouble::Damaged {
+                self.note_mended(slot);
+            }
             self.receipts.add(slot, wanted.receipts.clone()).in_background();
         } else {
             let bytes = bytes?;
-            // Earlier versions kept nothing of a blob that lists nothing, and so had no receipt for its table.
-            let was_never_kept =
-                owed == [Receipt::All].into() && listing.table.entries().next().is_none();
-            if (blob.has_written() && !was_never_kept) || had_lost_receipts {
-                self.note_mended(slot);
-            }
             drop(blob);
             sleep(Duration::from_secs_f64(bytes as f64 / CHECKED_BYTES_PER_S)).await;
         }

@@ -65,6 +65,21 @@ async fn a_lost_put_is_damage_also_in_a_slot_that_has_yet_to_be_copied_whole() {
     assert_eq!(running.gateway.keeper.status().damaged_slots, 1);
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_mended_put_is_reported_also_in_a_slot_that_has_yet_to_be_copied_whole() {
+    for is_damaged in [false, true] {
+        let (world, shelf) = (World::new().await, Shelf::new());
+        let slot = world.start(&shelf, USUAL).put(&batch()).await.slot;
+        if is_damaged {
+            shelf.remove(&format!("blobs/{slot}/0"));
+        }
+        let running = world.start(&shelf, Setup { everything: true, ..USUAL });
+        sleep(2 * SLOT).await;
+        assert!(shelf.has(&format!("blobs/{slot}/0")) && shelf.has(&format!("kept/{slot}/all")));
+        assert_eq!(running.gateway.keeper.status().mended > 0, is_damaged);
+    }
+}
+
 /// The backup was copied in the order of names, so its `slots/` is newer than its `blobs/` and `kept/`.
 #[tokio::test(start_paused = true)]
 async fn a_backup_that_lacks_a_put_is_mended_within_the_hour_and_reported_after_it() {
