@@ -12,6 +12,8 @@ from harness import about, folder, wait_for
 from stranger import CURVE, Session, node_id, point
 
 SIZE, BUCKET = 6, 16
+# A boot node gives each /16 an equal share of its answers. Within one, it is chance whom they name.
+STRANGERS_IP = "127.1.0.2"
 
 
 def id_of(enr):
@@ -38,7 +40,7 @@ def play(whose):
         for distance in {(id_of(record) ^ places[it]).bit_length() for it in unwelcome}:
             with contextlib.suppress(TimeoutError):
                 for _ in range(BUCKET):
-                    Session(record, distance)
+                    Session(record, distance, STRANGERS_IP)
 
     if whose == "boot":
         crowd(boot, newcomer, informant)
