@@ -20,7 +20,8 @@ commitment = fleet.put(b"a deposit")
 slot, header = str(int(commitment[8:24], 16)), f"0x{commitment[24:88]}"
 confirmed = {"slot": slot, "status": "confirmed", "header": header}
 check(node.api.confirm(slot) == header, "a node confirms the blob that the chain accepted")
-check(status(slot) == (200, confirmed) and outcomes("confirmed"), "and says so when asked, and in its metrics")
+check(status(slot) == (200, confirmed), "and says so when asked")
+wait_for("and in its metrics", lambda: outcomes("confirmed"))
 check(status(10**6)[0] == 404, "a slot that was never announced is unknown")
 check(fleet.builder.ask(f"/chain/v1/confirmations/{slot}", {})[0] == 503, "a builder confirms nothing")
 
@@ -48,7 +49,7 @@ unconfirmed = {"slot": empty, "status": "unconfirmed", "header": None}
 events = node.api.events("confirmation")
 check(node.api.call(f"/chain/v1/confirmations/{empty}", {})["status"] == "pending", "a slot with no blob is tried")
 check(next(data for _, data in events if data["slot"] == empty) == unconfirmed, "and is unconfirmed in the end")
-check(outcomes("unconfirmed") == 1, "which is counted")
+check(wait_for("which is counted", lambda: outcomes("unconfirmed")) == 1, "once")
 node.kill()
 node.start()
 fleet.join([node])

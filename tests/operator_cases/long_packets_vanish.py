@@ -23,7 +23,9 @@ port = about(narrow.port)["contact"]["address"].rpartition(":")[2]
 rule = f"type filter hook input priority 0; udp dport {port} ip length > 1280 drop;"
 subprocess.run(["nft", f"table ip narrow {{ chain input {{ {rule} }}; }}"], check=True)
 wait_for("the node's check fails", lambda: outcome(narrow) == "failed")
-check(all(outcome(node) == "passed" for node in others), "and no other node's")
+# Each node judges a slot when it is told the decision.
+wait_for("the others have made that check", lambda: all(map(outcome, others)))
+check(set(outcomes := list(map(outcome, others))) == {"passed"}, f"and none of theirs fails: {outcomes}")
 subprocess.run(["nft", "delete table ip narrow"], check=True)
 wait_for("it passes once long packets do", lambda: outcome(narrow) == "passed")
 passed()

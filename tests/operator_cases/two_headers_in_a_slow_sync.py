@@ -34,7 +34,7 @@ def build_early(slot, ahead_s):
     builder.kill()
     (builder.data / "slots-taken").unlink(missing_ok=True)
     start_with_clock(builder, ahead_s)
-    builder.api.join(lambda: (fleet.chain.sets, fleet.chain.slots[:-1]))
+    builder.api.join(lambda: (fleet.chain.sets, fleet.chain.slots[: int(slot["slot"])]))
     builder.api.call("/chain/v1/slots", slot)
 
 
