@@ -6,7 +6,7 @@
 
 **Fix.** Each request passes a `dispatcher` that lifts that limit, and hands on to the program's global one.
 
-**Test.** "Node's own limit on the wait for an answer ends no call", in `gateways.test.ts`. It was run on Node 20 only.
+**Test.** "Node's own limit on the wait for an answer ends no call", in `gateways.test.ts`. It passes on Node 20, 22, 24 and 26, and fails on each without the fix. At first its set-up made a new agent from the class of the global one, which on Node 26 is a wrapper. It now wraps whichever dispatchers there are.
 
 **Cost.** The client depends on the symbol under which all copies of `undici` share their dispatcher. A browser's own limit cannot be lifted.
 

@@ -121,10 +121,15 @@ test("Node's own limit on the wait for an answer ends no call", async (t) => {
     const error = await fetch(slow.base).catch((error) => error);
     response.end(error.cause?.code === "UND_ERR_HEADERS_TIMEOUT" ? payload : "");
   });
-  const key = Symbol.for("undici.globalDispatcher.1");
   await fetch("data:,");
-  const usual = Reflect.get(globalThis, key);
-  Reflect.set(globalThis, key, new usual.constructor({ headersTimeout: 100 }));
-  t.after(() => Reflect.set(globalThis, key, usual));
+  // Newer versions keep their agent under a second symbol, and a wrapper of it under the first.
+  for (const key of [1, 2].map((version) => Symbol.for(`undici.globalDispatcher.${version}`))) {
+    const usual = Reflect.get(globalThis, key);
+    if (!usual) continue;
+    const dispatch = (options: object, handler: unknown): boolean =>
+      usual.dispatch({ headersTimeout: 100, ...options }, handler);
+    Reflect.set(globalThis, key, { dispatch });
+    t.after(() => Reflect.set(globalThis, key, usual));
+  }
   assert.deepEqual(await slow.payload(commitment), payload);
 });
