@@ -4,11 +4,14 @@
 
 **Cause.** Sources gave only parts of blobs.
 
-**Fix.** `/v1/history` has the parts `root`, `listings` and `handover`. A gateway asks for one when a client needs it, or when its archive's rounds find it damaged, and archives it. A certificate must be signed by a term that the gateway's own chain has named, and listings must have its root. A slot gets 410 only once every source says that it lacks it, and 503 until then ([for an hour at most](settlement-40.md)), since a relay gives up at a 410.
+**Fix.** `/v1/history` has the parts `root`, `listings` and `handover`. A gateway asks for one when a client needs it, or when its archive's rounds find it damaged, and archives it. A certificate must be signed by a term that the gateway's own chain has named, and listings must have its root. A slot gets 410 only once every source says that it lacks it, and 503 until then, since a relay gives up at a 410.
 
 A term that had expired before the gateway was told of it stayed unknown, since it was dropped before it could be archived. It is now archived like any other, and the guide has the consensus client post such terms, as it does old decisions. A client that does not still leaves those proofs at 425 or 410. No source can stand in for it: anybody can make up a term, even one that hands over to a true one.
 
 **Test.** The cases `settlement_from_sources`, `settlement_objects` and `settlement_of_an_unknown_term`. The last used to withhold a term that had not expired, which no sound gateway can pass. Its term now really expires, and is then posted. The case `settlement_of_an_unposted_term`, whose client posts no expired term, is marked.
+
+**No sound fix exists** for that client. A root covers every payload of its blob, so a gateway can check a source's listings only by the whole blob or by the term's signature. After the hour a source need not have the blob. Nothing that the gateway's own chain has told it depends on the old term: a term has no hash of the one before, and a decision names none.
+So a true term with true listings and a made-up term with false ones look alike, and to serve either lets a source give false proofs.
 
 **Cost.** Each request for something that is lacking goes on to the sources. A silent source delays a 425 by 2.5 s, and other refusals by 10 s. With sources, the proof of an unknown Keccak commitment first makes a get.
 

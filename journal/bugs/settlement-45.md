@@ -2,13 +2,13 @@
 
 **Showed.** After an hour of a source's failures, a gateway answers 410 for a certificate that it lacks. A relay then sends the handover that shuts the root out (by reading, and the timer in virtual time).
 
-**Cause.** It is the cost of [settlement-40](settlement-40.md). A gateway cannot tell a source that will return from one that is dead or lies.
+**Cause.** It was the cost of [settlement-40](settlement-40.md). A gateway cannot tell a source that will return from one that is dead or lies.
 
-**Tried.** To wait without a limit was the earlier rule. One dead source then held a handover, and with it every root of the next term, until the root's term expired.
-Since [settlement-42](settlement-42.md), a source that is back just before the handover saves the root.
+**Fix.** That timer is gone. A slot gets 410 only once every source says that it lacks the certificate. The contract takes only two terms, so a relay must either hold the handover or shut the root out, and a delay is the lesser harm.
 
-**Open** if the source is down for over an hour and until the handover.
+**Test.** `a_source_that_is_down_for_a_day_is_waited_for`, in `crates/signers`, asks a whole collector. Without the fix it got "missed" after 60 minutes. The relay's side is `no_outage_that_ends_well_before_the_expiry_loses_a_root`.
 
-**Test.** The marked `a_source_that_is_down_for_two_hours_is_waited_for`, which covers the timer alone.
+**Cost.** If a gateway has missed the certificate of one of its own puts, one dead or lying source holds the handover, and with it the next term's roots, until that root's term expires. A damaged certificate always did the same.
+No root is lost by that, since the handover goes before its own expiry. The relay's log names the root and `archive.sources`, and to remove that source ends the wait.
 
 **Found by.** An independent check of the promises.

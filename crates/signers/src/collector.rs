@@ -21,7 +21,6 @@ mod gathering;
 mod puts;
 mod repair;
 mod status;
-mod waits;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -38,7 +37,6 @@ use self::fetching::FETCHES_MAX;
 use self::puts::Puts;
 use self::repair::Check;
 pub use self::status::Status;
-use self::waits::Waits;
 use crate::desk::Desk;
 use crate::share::Topic;
 
@@ -77,7 +75,6 @@ pub struct Collector {
     checks: Mutex<BTreeMap<Object, Check>>,
     status: Mutex<Status>,
     fetches: Semaphore,
-    waits: Mutex<Waits>,
 }
 
 /// An object under `settlement/`.
@@ -110,9 +107,9 @@ impl Object {
 impl Collector {
     /// The collector that keeps the shares of `desk` in the archive of `gateway`.
     pub fn new(desk: Arc<Desk>, gateway: Arc<Gateway>) -> Arc<Self> {
-        let (puts, certificates, checks, status, waits) = Default::default();
+        let (puts, certificates, checks, status) = Default::default();
         let fetches = Semaphore::new(FETCHES_MAX);
-        Arc::new(Self { desk, gateway, puts, certificates, checks, status, fetches, waits })
+        Arc::new(Self { desk, gateway, puts, certificates, checks, status, fetches })
     }
 
     /// The term with this `number`, or else that of the latest decision.

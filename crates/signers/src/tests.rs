@@ -1,3 +1,5 @@
+mod sources;
+
 use std::sync::Arc;
 use std::time::Duration;
 

@@ -80,7 +80,7 @@ impl Collector {
         lacking: Lacking,
         check: impl Fn(&[u8]) -> Option<T> + Clone + Send + Sync + 'static,
     ) -> Result<T, Lacking> {
-        // A relay gives up a root that has been missed, so a source that is down gets time to return.
+        // A relay gives up a root that has been missed, so that is never said while a source may have it.
         let unanswered = if lacking == Lacking::Missed { Lacking::Sources } else { lacking };
         let ask = async {
             let (sources, _turn) = (&self.gateway.ledger.sources, self.fetches.acquire().await);
@@ -93,10 +93,7 @@ impl Collector {
             }
         };
         let limit = if lacking == Lacking::NotYet { RECENT_FETCHED_WITHIN } else { FETCHED_WITHIN };
-        let (found, bytes) = match timeout(limit, Box::pin(ask)).await.unwrap_or(Err(unanswered)) {
-            Err(Lacking::Sources) if !self.waits.lock().goes_on(number) => return Err(lacking),
-            fetched => fetched?,
-        };
+        let (found, bytes) = timeout(limit, Box::pin(ask)).await.unwrap_or(Err(unanswered))?;
         // If this fails, the archive reports it, and the next request fetches the object again.
         _ = self.archive().annex(&annex.name(number), &bytes).await;
         Ok(found)
