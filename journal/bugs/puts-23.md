@@ -10,10 +10,12 @@
 
 **Fix.** A check of a confirmed put takes the pointer back, unless the other slot has a put's receipt for it, or its bytes. A get whose pointer leads nowhere waits for the ledger like any other, and still never says 404.
 
-**Not covered.** A payload that is only kept by `everything` or `namespaces` keeps such a pointer. Gets find it by the index. After its hour, a settlement proof is sought only in the false slot (simulated), so it needs the generic commitment. To test every such pointer would let a builder make each check read from 2,048 other blobs.
+A payload that is only kept by `everything` or `namespaces` keeps such a pointer, and after its hour a settlement proof was sought only in the false slot. If no slot gives a proof and the pointer's slot is old, the gateway now makes a get, which searches the index, and proves the slot that it finds.
 
-**Test.** `a_confirmed_put_takes_its_digest_back_from_a_false_listing` and `a_get_that_is_led_to_a_false_listing_waits_for_the_ledger_to_load`. `a_digest_that_was_put_twice_stays_with_its_later_slot` guards the pointers that are right. `a_payload_that_is_kept_with_no_put_takes_its_digest_back_from_a_false_listing` is marked.
+**Rejected.** To test every such pointer would let a builder make each check read from 2,048 other blobs. A get that rewrote the pointer could overwrite that of a put which is confirmed meanwhile.
 
-**Cost.** Each check reads one more receipt for a payload that was put again in another slot. The 503 for an unpublished digest with a pointer takes as long as a 404.
+**Test.** `a_confirmed_put_takes_its_digest_back_from_a_false_listing` and `a_get_that_is_led_to_a_false_listing_waits_for_the_ledger_to_load`. `a_digest_that_was_put_twice_stays_with_its_later_slot` guards the pointers that are right. `a_proof_is_sought_past_a_pointer_to_a_false_listing` covers the payload with no put.
+
+**Cost.** Each check reads one more receipt for a payload that was put again in another slot. The 503 for an unpublished digest with a pointer takes as long as a 404. A Keccak commitment whose old slot has no proof costs a get before its refusal.
 
 **Found by.** The seeded histories.

@@ -8,6 +8,7 @@ use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
 use axum::routing::get;
 use axum::{Extension, Json, Router};
+use larkspur_gateway::retrieval::archive::ArchiveError;
 use larkspur_gateway::{Client, Gateway};
 use larkspur_http::http::Problem;
 use larkspur_relay::{ServedProof, ServedRoot, ServedTerm};
@@ -131,18 +132,19 @@ async fn proof(
     let Query(ProofQuery { slot, offset }) = query.map_err(Problem::bad_request)?;
     let _call = admit_get(&gateway, &limits, party)?;
     let mut slots = collector.slots_of(&commitment).await.map_err(refuse)?;
-    // Only a get finds the slot of an old payload that a source alone has.
-    if slots.is_empty()
-        && slot.is_none()
-        && !gateway.ledger.sources.is_empty()
-        && let Ok((found, _)) = Box::pin(gateway.finder.prove_for(party, &commitment)).await
-    {
-        slots.push(found.accepted.context.slot);
-    }
-    let proof = match slot {
+    let mut proof = match slot {
         Some(slot) => collector.prove_in(slot, &commitment).await,
         None => collector.prove(&commitment, &slots).await,
     };
+    // After a failure of the archive, an older slot may yet be proven.
+    if slot.is_none()
+        && proof.as_ref().is_err_and(|lacking| *lacking != ArchiveError::Unreachable.into())
+        && let Some(further) =
+            Box::pin(gateway.finder.further_slot(party, &commitment, &slots)).await
+    {
+        slots.push(further);
+        proof = collector.prove(&commitment, &[further]).await;
+    }
     let proof = proof.map_err(refuse)?;
     let (mut calldata, mut opening) = (abi::verify_payload(&proof), None);
     if let Some(offset) = offset {

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use larkspur_http::Party;
 use larkspur_http::ration::Claim;
+use larkspur_rollup::commitment::Commitment;
 use larkspur_wire::{Cursor, HeaderId, SlotInfo};
 
 use super::{Finder, GetRefusal, Result};
@@ -35,6 +36,27 @@ impl Finder {
     pub async fn archived_header(&self, slot: u64) -> Result<Option<HeaderId>> {
         let record = self.old_record(slot).await?;
         Ok(record.blob.as_ref().filter(|_| record.slot() == slot).map(|listing| listing.header))
+    }
+
+    /// The slot in which a get finds a payload that none of the slots `listing` it could prove, if only a
+    /// get can find that. A source alone may have an old payload, or its pointer may lead to a false listing.
+    pub async fn further_slot(
+        &self,
+        party: Party,
+        commitment: &Commitment,
+        listing: &[u64],
+    ) -> Option<u64> {
+        let Commitment::Keccak(digest) = commitment else { return None };
+        // A client asks again and again until a recent slot is certified, which must not take a get each time.
+        let may_be_elsewhere = match self.ledger.archive.slot_of(*digest).await {
+            Ok(slot) => !self.ledger.catalogue.borrow().recent.contains_key(&slot),
+            Err(_) => listing.is_empty() && !self.ledger.sources.is_empty(),
+        };
+        if !may_be_elsewhere {
+            return None;
+        }
+        let (found, _) = self.prove_for(party, commitment).await.ok()?;
+        Some(found.accepted.context.slot).filter(|slot| !listing.contains(slot))
     }
 
     /// The announcement of an old `slot` that has a blob.

@@ -154,8 +154,7 @@ async fn a_get_that_is_led_to_a_false_listing_waits_for_the_ledger_to_load() {
 
 /// A settlement proof of a Keccak commitment is looked for in these slots and no others.
 #[tokio::test(start_paused = true)]
-#[ignore = "known bug puts-23: BROKEN: a proof is sought only in"]
-async fn a_payload_that_is_kept_with_no_put_takes_its_digest_back_from_a_false_listing() {
+async fn a_proof_is_sought_past_a_pointer_to_a_false_listing() {
     for is_control in [true, false] {
         let world = World::new().await;
         let running = world.start(&Shelf::new(), Setup { everything: true, ..USUAL });
@@ -168,6 +167,9 @@ async fn a_payload_that_is_kept_with_no_put_takes_its_digest_back_from_a_false_l
         assert_eq!(running.get(digest).await, Ok(batch().bytes), "set-up");
         let mut sought = running.gateway.ledger.archive.earlier_slots_of(digest).await.unwrap();
         sought.extend(running.gateway.keeper.slots_listing(digest).await.unwrap());
+        let (finder, name) = (&running.gateway.finder, Commitment::Keccak(digest));
+        let listing = Vec::from_iter(sought.clone());
+        sought.extend(finder.further_slot(larkspur_http::Party::Client(0), &name, &listing).await);
         let figure = format!("a proof is sought only in {sought:?}, and not in slot {slot}");
         demand(is_control, sought.contains(&slot), figure);
     }
