@@ -178,7 +178,23 @@ impl Contract {
             true => Some(self.block(json!(Depth::Latest)).await?.number.0),
             false => number,
         };
-        self.verdict(address, certificate, receipt, number).await
+        let is_valid = self.verdict(address, certificate, receipt, number).await?;
+        // The list may be wrong though no note shows it. A poster cannot add to the blocks before a deployment.
+        if !is_valid
+            && !is_unposted
+            && let Some(number) = number
+            && self.is_deployed_after(address, block).await
+            && self.may_be_anothers(certificate, number).await?
+        {
+            return Err(report_doubt(certificate));
+        }
+        Ok(is_valid)
+    }
+
+    /// Whether the node shows that `block` has no contract at `address`. That takes the block's state.
+    async fn is_deployed_after(&self, address: Address, block: Hash) -> bool {
+        let answer = self.ethereum.call(address.0, abi::newest_term(), at_hash(block)).await;
+        answer.is_ok_and(|answer| answer.is_empty())
     }
 
     /// What the contract would say of `certificate` in a dispute now. A dispute may call an earlier
