@@ -13,7 +13,7 @@ Now each round reads the contract at one block, lists what the gateway has confi
 | Two relays | The loser of a race stands by for 30 to 60 s. Each looks at the pending block, and has its own order in a backlog. | A fixed leader needs a setting. The pending block alone is not served everywhere. |
 | A library | `backon` for retries. | `alloy` would replace the 40 lines that encode a transaction. The rules for gaps, replacements and the limit on fees would still be ours. |
 
-**What remains.** An account's own transactions keep their order through a reorganisation. Another account's root must be final, or [have been in for a while](bugs/settlement-9.md), before a handover shuts its term out.
-A deeper reorganisation could still mine the two in the other order, and so could one that loses transactions just as the relay restarts. Either takes a root which is a whole term late.
+**Reorganisations.** An account's own transactions keep their order through a reorganisation. Another account's root must be final, or [have been in for a while](bugs/settlement-9.md), before a handover shuts its term out.
+A deeper reorganisation could mine the two in the other order, so the handover's transaction reverts unless the roots that are not final are in.
 
 The stories in `crates/relay/tests/stories` run the relay against a model of Ethereum, whose contract is the Rust `Checker`. `FIRST_SEED` chooses other seeds for the run of ten terms.

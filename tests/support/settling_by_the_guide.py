@@ -105,7 +105,11 @@ class Story(Operator):
     def compare_gas(self) -> None:
         for row, pattern in GAS.items():
             stated = int(re.findall(rf"\| {row} \| ([\d,]+) \|", GUIDE)[0].replace(",", ""))
-            printed = wait_for(f"{row} is printed", lambda pattern=pattern: re.findall(pattern, self.said()))
-            used = min(map(int, printed))
             most = 1.01 * stated + (LATE_SIGNER_GAS if row.startswith("A ") else 0)
+
+            def least(pattern: str = pattern, most: float = most) -> int:
+                """A handover that names roots costs more than the table says. A plain one follows the last put."""
+                return min((int(gas) for gas in re.findall(pattern, self.said()) if int(gas) < most), default=0)
+
+            used = wait_for(f"{row} is printed with under {most:.0f} gas", least)
             check(0.99 * stated < used < most, f"it took {used} gas, and the guide says {stated}")

@@ -15,6 +15,8 @@ use crate::tree::{Hash, keccak};
 
 /// The compiled contract. `contracts/build` writes it, and a test fails if it is stale.
 const CODE: &str = include_str!("Settlement.hex");
+/// The same of `contracts/src/Handover.sol`.
+const HANDOVER_CODE: &str = include_str!("Handover.hex");
 
 /// The word of the contract's storage that has the ID of the term before the newest, or zero. It has no getter.
 pub const PREVIOUS_TERM_WORD: &str = "0x2";
@@ -31,8 +33,16 @@ pub struct NewestTerm {
 
 /// The data of the transaction that creates a contract which trusts the term `first`.
 pub fn create(first: &Term) -> Vec<u8> {
-    let code = hex::decode(CODE.trim_end()).expect("the compiler writes hex");
-    [code, encode(&[Bytes(&first.to_bytes())])].concat()
+    creation(CODE, &[Bytes(&first.to_bytes())])
+}
+
+/// The data of a transaction with no recipient, which submits a `handover` to the contract at `address`
+/// only if that has the roots of `slots`.
+pub fn submit_after(address: [u8; 20], slots: &[u64], handover: &Certificate) -> Vec<u8> {
+    let mut contract = Hash::default();
+    contract[12..].copy_from_slice(&address);
+    let slots = Vec::from_iter(slots.iter().flat_map(|slot| slot.to_be_bytes()));
+    creation(HANDOVER_CODE, &[Word(contract), Bytes(&slots), Bytes(&handover.to_bytes())])
 }
 
 /// Relays a root or a handover.
@@ -129,6 +139,10 @@ enum Argument<'a> {
 
 fn call(signature: &str, arguments: &[Argument]) -> Vec<u8> {
     [&keccak(&[signature.as_bytes()])[..4], &encode(arguments)].concat()
+}
+
+fn creation(code: &str, arguments: &[Argument]) -> Vec<u8> {
+    [hex::decode(code.trim_end()).expect("the compiler writes hex"), encode(arguments)].concat()
 }
 
 fn encode(arguments: &[Argument]) -> Vec<u8> {

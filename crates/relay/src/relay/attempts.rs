@@ -68,10 +68,12 @@ impl Relay<'_> {
     }
 
     /// The step for an `item` that the contract lacks, and must get by the Unix second `deadline`.
+    /// Its transaction takes effect only if the contract has the roots of the slots that it comes `after`.
     pub(super) async fn plan(
         &self,
         item: Item,
         certificate: &Certificate,
+        after: &[u64],
         deadline: u64,
     ) -> Result<Step> {
         let waited = self.attempts_at(item).deferred_at.map_or(Duration::ZERO, |at| at.elapsed());
@@ -81,7 +83,11 @@ impl Relay<'_> {
                 return Ok(Step::Defer);
             }
         }
-        match self.wallet.prepare(Some(self.contract.address), abi::submit(certificate)).await {
+        let (to, data) = match after {
+            [] => (Some(self.contract.address), abi::submit(certificate)),
+            _ => (None, abi::submit_after(self.contract.address.0, after, certificate)),
+        };
+        match self.wallet.prepare(to, data).await {
             Ok(call) => Ok(Step::Send(call)),
             Err(EthereumError::Refused { data, .. })
                 if let Some(refusal) = abi::parse_refusal(&data) =>

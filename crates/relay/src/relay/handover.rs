@@ -3,7 +3,11 @@
 //! A handover shuts out the roots of the term before the one that signs it, and until it is sent the
 //! contract takes no root of the next. So it waits for each older root that may still be had, and for
 //! nothing else. Well before the expiry it goes whatever is lacking, since the contract would die.
+//!
+//! A reorganisation may undo roots that are not final, and mine the handover first. So until then its
+//! transaction names those roots, and reverts if one is lacking.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use larkspur_settlement::{Certificate, Subject};
@@ -24,6 +28,9 @@ const SPARE: (Duration, Duration) = (Duration::from_mins(1), Duration::from_hour
 const BURIAL_PER_SLOT: Duration = Duration::from_millis(500);
 /// The bounds of that wait. Finality takes up to 19 minutes, unless Ethereum has lost it.
 const BURIAL: (Duration, Duration) = (Duration::from_secs(24), Duration::from_mins(25));
+/// How many roots a handover's transaction names, which takes about as much gas as 48 roots do. A term
+/// with more waits for their finality.
+const NAMED_MAX: usize = 2048;
 /// How long a last look at the roots that are gone counts, and how much longer for each of them. That lets
 /// one look end, however many they are and though some requests fail.
 const LAST_LOOK_LASTS: (Duration, Duration) = (Duration::from_secs(30), Duration::from_secs(2));
@@ -116,7 +123,8 @@ impl Relay<'_> {
             if !is_last_call && !self.take_last_look(view) {
                 return;
             }
-            let step = self.plan(item, &handover, self.handover_deadline(view)).await;
+            let after = if is_last_call { Vec::new() } else { self.unfinal_older_roots(view) };
+            let step = self.plan(item, &handover, &after, self.handover_deadline(view)).await;
             self.take(view, item, step).await;
         } else if !knows_older_roots
             || awaited
@@ -170,9 +178,18 @@ impl Relay<'_> {
         let Some(Taken { block, at }) = taken else {
             return !self.attempts_at(Item::Root(slot)).is_gone;
         };
-        at.elapsed() < burial
-            && self.finalized.is_none_or(|finalized| finalized.number.0 < block)
-            && !self.outbox.has_sent(Item::Root(slot))
+        at.elapsed() < burial && !self.is_final(block) && !self.outbox.has_sent(Item::Root(slot))
+    }
+
+    fn is_final(&self, block: u64) -> bool {
+        self.finalized.is_some_and(|finalized| block <= finalized.number.0)
+    }
+
+    /// The slots of the older roots that a reorganisation could still undo, from the last that was taken.
+    fn unfinal_older_roots(&self, view: &View) -> Vec<u64> {
+        let taken = self.roots.older(view).filter_map(|(slot, taken)| Some((taken?.block, slot)));
+        let unfinal = BTreeSet::from_iter(taken.filter(|(block, _)| !self.is_final(*block)));
+        unfinal.into_iter().rev().take(NAMED_MAX).map(|(_, slot)| slot).collect()
     }
 
     /// Stops sending each handover that could now overtake the root of `slot`, whose block has been replaced.

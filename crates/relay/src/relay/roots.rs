@@ -227,7 +227,7 @@ impl Relay<'_> {
         } else if certificate.term.number < view.newest.number {
             deadline = deadline.min(self.handover_deadline(view));
         }
-        self.plan(Item::Root(slot), &certificate, deadline).await
+        self.plan(Item::Root(slot), &certificate, &[], deadline).await
     }
 
     /// Forgets the roots that the contract no longer takes as of a final block, and reports those that it lacks.

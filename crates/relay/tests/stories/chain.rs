@@ -5,6 +5,8 @@ use std::collections::BTreeMap;
 use alloy_rlp::{Decodable, Header};
 use larkspur_settlement::{Certificate, Checker, Hash, Refusal, Term, TermId, keccak};
 
+use crate::world::CONTRACT;
+
 pub const GWEI: u64 = 1_000_000_000;
 /// How many transactions fit in a block.
 const BLOCK_ROOM: usize = 100;
@@ -28,9 +30,23 @@ impl Transaction {
     }
 }
 
-/// The certificate in the `data` of a call of `submit`.
+/// The slots and the certificate in `data`, if it runs `Handover.sol`.
+fn conditional(data: &[u8]) -> Option<(&[u8], &[u8])> {
+    let code_bytes = include_str!("../../../settlement/src/Handover.hex").trim_end().len() / 2;
+    let arguments = data.get(code_bytes..)?.strip_prefix(&[0; 12])?.strip_prefix(&CONTRACT.0)?;
+    let number = |at: usize| usize::from_be_bytes(*arguments[at..][..32].last_chunk().unwrap());
+    // An offset counts from the start of the address.
+    let bytes = |head: usize| &arguments[number(head)..][..number(number(head) - 32)];
+    Some((bytes(0), bytes(32)))
+}
+
+/// The certificate that a transaction with this `data` submits.
 pub fn submitted(data: &[u8]) -> Option<Certificate> {
-    Certificate::from_bytes(larkspur_settlement::abi::parse_bytes(&data[4..]).ok()?).ok()
+    let bytes = match conditional(data) {
+        Some((_, certificate)) => certificate,
+        None => larkspur_settlement::abi::parse_bytes(&data[4..]).ok()?,
+    };
+    Certificate::from_bytes(bytes).ok()
 }
 
 #[derive(Clone, Default)]
@@ -54,6 +70,10 @@ impl Block {
             return Ok(());
         };
         let contract = self.contract.as_mut().ok_or(Refusal::Malformed)?;
+        let slots = conditional(data).unwrap_or_default().0.as_chunks().0;
+        if slots.iter().any(|slot| contract.receipt(u64::from_be_bytes(*slot)).is_none()) {
+            return Err(Refusal::WrongRoot);
+        }
         let before = contract.newest_term().id();
         contract.submit(&certificate.to_bytes(), self.time, self.parent)?;
         if contract.newest_term().id() != before {

@@ -252,7 +252,6 @@ fn a_deep_reorganisation_shuts_out_no_root_of_a_long_term() {
 }
 
 #[test]
-#[ignore = "known bug settlement-9: BROKEN: the handover has shut out the undone root"]
 fn a_deep_reorganisation_shuts_out_no_root_of_a_short_term() {
     undo_a_late_root(15);
 }
