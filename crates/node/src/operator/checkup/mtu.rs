@@ -24,7 +24,8 @@ pub(in crate::operator) struct PathMtu {
     /// The length of the packets that bring a header. A path that passes these is not at fault.
     page_packet: usize,
     undecided: BTreeMap<u64, Period>,
-    /// Whether a slot has been decided in this run. In the first, the builder may not know the node yet.
+    /// Whether a slot that this run has watched has been decided. In the first, the builder may not know the
+    /// node yet.
     is_settled: bool,
 }
 
@@ -85,8 +86,8 @@ impl Observer for PathMtu {
                 if let Some(finding) = self.judge(slot).filter(|_| is_owed && accepted.is_some()) {
                     self.state.update(|snapshot| _ = snapshot.findings.insert(Check::Mtu, finding));
                 }
+                self.is_settled |= self.undecided.range(..=slot).next().is_some();
                 self.undecided = self.undecided.split_off(&slot.saturating_add(1));
-                self.is_settled = true;
             }
             _ => {}
         }
@@ -147,6 +148,22 @@ mod tests {
             }
             assert_eq!(mtu.judge(0).unwrap().outcome, Outcome::Passed);
         }
+    }
+
+    #[test]
+    fn only_the_decision_of_a_watched_slot_ends_the_grace() {
+        let mut mtu = PathMtu::new(NodeState::default(), Side::MIN);
+        for slot in [5, 6] {
+            let (info, from) =
+                (testing::slot(slot, Time(0) + SLOT * slot as u32), ([192, 0, 2, 1], 1).into());
+            mtu.input(info.start, &Input::Slot(info.clone().into()));
+            mtu.input(info.start, &Input::datagram(from, vec![0; 100].into()));
+        }
+        let decided = |slot| Input::Decided { slot, accepted: Some(HeaderId([1; 32])) };
+        mtu.input(Time(0) + SLOT * 7, &decided(4));
+        assert!(mtu.judge(5).is_none(), "a replayed decision has ended the grace");
+        mtu.input(Time(0) + SLOT * 7, &decided(5));
+        assert_eq!(mtu.judge(6).unwrap().outcome, Outcome::Failed);
     }
 
     #[test]
