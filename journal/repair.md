@@ -54,7 +54,7 @@ The same rule holds for a new disk, after a restart, and for a running node. The
 **Cost.** While half of a small network is silent, by heads or by stake, each slot without a blob keeps the rest at 206, until enough answer or the slot expires ([custody-90](bugs/custody-90.md)). They still vote and serve.
 So it does a new disk among three validators of which one is down. A slot from before every validator's folder needs an answer from 95% or from each ([custody-89](bugs/custody-89.md)): beside one stopped peer, four new folders on an idle chain were still at 206 after seven minutes (real). bb811bb2 takes *unknown* for silence, and its own new disks still say *absent*.
 
-**What no rule can tell.** If most validators never had a blob, the chain has not accepted it, and all who have it are away, the rest see just what an empty slot shows. They say 200, and go on asking at growing intervals.
+**What no rule can tell.** If most validators never had a blob, the chain has not accepted it, and all who have it are away, the rest see just what an empty slot shows. They say 200 ([custody-94](bugs/custody-94.md)). A small network then asks everybody, and asks the silent again when they are back ([custody-93](bugs/custody-93.md)).
 A folder that is restored from a copy likewise cannot tell that it once had more. So the manual replaces disks only while all nodes are up.
 
 A suspicion was that decisions, which `Adoption::before` passes on at once, could start a repair in a folder that had yet to be judged. They cannot: `decisions_on_slots_that_were_never_announced_change_no_file`.

@@ -6,6 +6,7 @@ It also counted them as lost, which was [custody-75](custody-75.md).
 **Cause.** A MAC covers its sender's latest slot, against replays. A node without a client stays at an old slot, so it and its peers refuse each other's datagrams.
 
 **Open.** No fix has been tried. To accept older MACs would let replays in. A lead is for a repair to ask silent custodians as a reader does, with a cookie.
+By reading, that is a new path through the endpoint, which drops cookies and answers without a MAC. Hellos have that MAC too, so a new process could not prove the leavers' addresses either.
 
 **Test.** `a_new_disk_fills_from_leavers_whose_clients_have_stopped` is expected to fail. Its control, `a_new_disk_fills_from_leavers`, passes.
 

@@ -9,7 +9,7 @@ To drop the condition on the chain lost, by reading: 31 new disks of 32 would be
 
 **Test.** `a_new_network_gets_ready_with_a_twentieth_down` failed before. `new_disks_wait_for_one_keeper_in_twenty_unless_the_chain_has_rejected_everything` guards the condition.
 
-**Cost.** If the chain has rejected a whole custody period, 95% get new disks at once and the rest are away, the new disks say 200 without those blobs. They see just what a launch shows, and go on asking.
+**Cost.** If the chain has rejected a whole custody period, 95% get new disks at once and the rest are away, the new disks say 200 without those blobs. They see just what a launch shows, and go on asking ([custody-94](custody-94.md)).
 With more than 5% down the wait remains ([custody-89](custody-89.md)), and it also lasts until the chain has decided those slots.
 
 **Found by.** A tester, on real processes.

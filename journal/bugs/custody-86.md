@@ -8,6 +8,6 @@
 
 **Test.** `stopped_validators_with_little_stake_keep_nobody_unready` failed before. `the_richest_validator_waits_for_what_it_missed_while_cut_off` guards the exception.
 
-**Cost.** A blob that the chain has not accepted, that most of the stake never had, and whose keepers are away and have at most 5% of the stake, is not waited for. Nodes go on asking for it.
+**Cost.** A blob that the chain has not accepted, that most of the stake never had, and whose keepers are away and have at most 5% of the stake, is not waited for. Nodes go on asking for it ([custody-93](custody-93.md), [custody-94](custody-94.md)).
 
 **Found by.** A tester, on real processes.

@@ -6,6 +6,8 @@
 
 **Tried.** [custody-86](custody-86.md) ends the wait if the silent have at most 5% of the stake. The earlier rule, by which any denial ended it, lost blobs.
 
+To end the wait once a later blob has come lost, by reading: after a partition the next builder may be on the node's side, while the rejected blob is on the other. That would trade a false 206 for a false 200 ([custody-94](custody-94.md)).
+
 **Test.** `a_withheld_blob_leaves_nodes_ready_among_silent_colluders`, marked.
 
 **Found by.** The author of that rule, by reading.

@@ -15,15 +15,13 @@ The tester's runs took 0 s on 9ec772b1, and 12 and 14 s where peers remembered a
 
 The first guess was that peers had never heard of the slots, and were silent. That alone took 45 s in virtual time, and is not what the real runs show.
 
-**Not tried.** It was found too late for a change to readiness.
-
-- Have `reason_for_lack` say *expired* of a slot that the node lacks and that is outside `in_custody`, which needs both its clock and the newest slot's start. One round would then stand for all older slots, and `learn_expiry` would cover the slots of the second case.
-  Check that a peer that still has an older blob is not passed over, since slots are served until they are forgotten.
-- Have `kept_since` skip empty files. Check an upgrade from a long period whose oldest slots had no blob.
+**Fix.** `reason_for_lack` says *expired* of a slot that the node lacks and that is older than its period, by both its clock and the newest slot's start. One round then stands for all older slots.
+In the second case those answers outweigh the stopped peer, so `kept_since` was left as it is. The tester's script took 2 s, and 1 s with a peer stopped (real, one run each).
 
 To let any denial of a rejected slot stand for older ones would bring back [custody-77](custody-77.md), by reading: a slot without a blob says nothing of those before it.
 
-**Test.** `a_longer_period_does_not_wait_for_each_old_slot_without_a_blob` and `a_longer_period_does_not_wait_for_a_stopped_peer_on_slots_that_all_had_denied`, marked.
-With the period unchanged, both stories were ready within a second.
+**Test.** `a_longer_period_does_not_wait_for_each_old_slot_without_a_blob` and `a_longer_period_does_not_wait_for_a_stopped_peer_on_slots_that_all_had_denied` failed before.
+
+**Cost.** After a standstill, peers may still have blobs whose custody has ended. The node seeks those, and no longer waits for them.
 
 **Found by.** A tester, on real processes.

@@ -47,9 +47,14 @@ impl Denials {
         self.fruitless >= FRUITLESS_ATTEMPTS_MAX
     }
 
+    /// Whether `peer` lacks the lines.
+    pub fn are_from(&self, peer: Validator) -> bool {
+        self.deniers.contains_key(&peer)
+    }
+
     /// Whether all `validators` lack the lines.
     pub fn are_from_all(&self, validators: &ValidatorSet) -> bool {
-        validators.numbers().iter().all(|peer| self.deniers.contains_key(peer))
+        validators.numbers().iter().all(|&peer| self.are_from(peer))
     }
 
     /// The shares of the heads and of the stake of those whose `word` is that they would know, or would not,
@@ -137,9 +142,11 @@ impl Inventory {
             && self.entries.values().filter(|entry| is_older(entry)).all(Entry::has_no_blob)
     }
 
-    /// What to tell a validator that asks for lines of `slot` which the node lacks.
-    pub fn reason_for_lack(&self, slot: u64) -> Declined {
-        match self.entries.get(&slot).filter(|entry| !entry.is_expired) {
+    /// What to tell a validator that asks for lines of `slot` which the node lacks. Slots are forgotten by
+    /// count, so after a standstill many are remembered whose custody has ended.
+    pub fn reason_for_lack(&self, now: Time, slot: u64) -> Declined {
+        let is_kept = |it: &&Entry| !it.is_expired && it.info.start >= self.custody_from(now);
+        match self.entries.get(&slot).filter(is_kept) {
             None => Declined::Expired,
             Some(entry) if entry.would_know(self.folder_since) => Declined::Absent,
             Some(_) => Declined::Unknown,

@@ -71,8 +71,13 @@ impl NodeFetcher {
         peers
             .sort_by_key(|&peer| (!self.info.in_committee(peer), self.validators().contains(peer)));
         peers.truncate(HOLDERS_ASKED_MAX);
+        self.ask_if_holders(env, &peers);
+    }
+
+    /// Asks each of `peers` once whether it holds the blob.
+    pub fn ask_if_holders(&mut self, env: &mut Env, peers: &[Validator]) {
         let question = self.fetcher.question_for_holders(&mut env.rng);
-        self.holders.begin_round(&peers, &question, &mut env.rng);
+        self.holders.begin_round(peers, &question, &mut env.rng);
     }
 
     /// The next request to send.

@@ -48,6 +48,13 @@ impl Inventory {
         Some(end).filter(|&end| now < end)
     }
 
+    /// Whether a validator may be told now that the node lacks lines of `slot`. A small network denies slots that
+    /// are over in the quiet time too. Its nodes take silence for a cut, and the asker's quiet time may be shorter.
+    pub fn may_deny(&self, now: Time, slot: u64) -> bool {
+        self.quiet_until(now).is_none()
+            || self.entries.get(&slot).is_some_and(|it| it.is_band_a_blob && it.info.end() <= now)
+    }
+
     /// When the next quiet time begins, if its slot has been announced.
     pub fn next_quiet(&self, now: Time) -> Option<Time> {
         let starts = self.entries.values().rev().map(|entry| entry.info.start - QUIET_LEAD);

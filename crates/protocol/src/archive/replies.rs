@@ -129,6 +129,11 @@ impl Replies {
         })
     }
 
+    /// Those of `validators` that have been asked, and have not answered.
+    pub fn silent_of(&self, validators: &ValidatorSet) -> impl Iterator<Item = Validator> {
+        self.asked_of(validators).filter(|peer| self.0[peer] == Reply::None)
+    }
+
     /// Whether over half of the `validators` that were asked lack the lines, and would know of them.
     pub fn most_would_know(&self, validators: &ValidatorSet) -> bool {
         let knowing =

@@ -2,10 +2,11 @@
 //!
 //! Invariant: silence and slowness never count towards a loss. They lengthen the next attempt's timeout.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use larkspur_grid::Axis;
-use larkspur_wire::Time;
+use larkspur_wire::{Time, Validator};
 
 use super::denials::Denials;
 use super::inventory::{Entry, Inventory};
@@ -62,6 +63,8 @@ pub(super) struct Retries {
     /// Whether an earlier run has ended its wait while the chain had yet to decide.
     pub was_denied: bool,
     pub denials: Denials,
+    /// The [peers that have yet to answer](super::absentees), each with whether it is back.
+    pub absentees: BTreeMap<Validator, bool>,
     /// Whether an attempt has met too much silence to tell a slot without a blob from one that the node has missed.
     pub was_cut_off: bool,
     /// In a large network, whether an attempt has met such silence, and no peer has since spoken of this
@@ -162,8 +165,9 @@ impl Inventory {
         let Some(entry) = self.entries.get_mut(&slot) else { return };
         // Holders are sought only for what the chain has accepted, and can be had.
         let has_other_ways = entry.accepted().is_some() && entry.lacks_a_sound_line();
-        let (had_met_silence, was_denied) =
-            (entry.retries.unanswered > 0, entry.retries.denials.are_enough());
+        let was_denied = entry.retries.denials.are_enough();
+        let had_met_silence =
+            entry.retries.unanswered > 0 || was_denied && !entry.retries.absentees.is_empty();
         match ending {
             Ending::Interrupted => {}
             Ending::Found => {

@@ -19,13 +19,14 @@ fn assert_stay_ready(net: &mut TestNet, nodes: Range<usize>, seconds: Range<u64>
 }
 
 /// All but one of `size` validators first start after the chain's second slot.
-fn launch_with_one_down(size: usize) {
+fn launch_with_one_down(size: usize) -> TestNet {
     let mut net = network(0, Timing::DEFAULT, [set(0, 0..size)]);
     (0..size).for_each(|who| net.hosts[who].is_down = true);
     net.run_until(22);
     net.lengths = vec![1000; 20];
     (1..size).for_each(|who| net.wipe(who));
     assert_stay_ready(&mut net, 1..size, 72..96);
+    net
 }
 
 #[test]
@@ -49,6 +50,86 @@ fn new_disks_wait_for_one_keeper_in_twenty_unless_the_chain_has_rejected_everyth
     (1..20).for_each(|who| net.wipe(who));
     net.run_until(155);
     assert!(net.hosts[1..20].iter().all(|host| host.backlog.pending >= 3));
+}
+
+/// The chain has rejected three blobs, and no slot since has had one. Node 0 stops, and the other `validators` get
+/// new disks. This runs until 200 s.
+fn new_disks_without_the_keeper(validators: ValidatorSet) -> TestNet {
+    let size = validators.len();
+    let mut net = network(3, Timing::DEFAULT, [validators]);
+    net.run_until(35);
+    net.decisions.iter_mut().for_each(|(_, accepted)| *accepted = None);
+    net.hosts[0].is_down = true;
+    (1..size).for_each(|who| net.wipe(who));
+    net.run_until(200);
+    assert!((0..3).all(|slot| net.holds(0, slot)));
+    net
+}
+
+fn assert_hold(net: &TestNet, nodes: Range<usize>, slots: Range<u64>) {
+    for who in nodes.filter(|&who| net.hosts[who].backlog == READY) {
+        for slot in slots.clone() {
+            assert!(net.holds(who, slot), "node {who} is ready without slot {slot}");
+        }
+    }
+}
+
+#[test]
+#[ignore = "known bug custody-94: is ready without slot"]
+fn new_disks_wait_for_one_keeper_in_twenty_although_the_chain_has_rejected_everything() {
+    assert_hold(&new_disks_without_the_keeper(set(0, 0..20)), 1..20, 0..3);
+}
+
+#[test]
+fn new_disks_fetch_rejected_blobs_once_their_keeper_is_back() {
+    let mut net = new_disks_without_the_keeper(set(0, 0..20));
+    net.restart(0, 0);
+    net.run_until(224);
+    assert_hold(&net, 1..20, 0..3);
+    assert_stay_ready(&mut net, 1..20, 260..262);
+    assert_hold(&net, 1..20, 0..3);
+}
+
+/// The chain has rejected three blobs. At 35 s four validators with nearly all the stake go back to folders from
+/// before those, so that they seem never to have got them. Eight poor ones have them.
+fn only_the_poor_have_blobs() -> TestNet {
+    let stakes = (0..12).map(|who| (identity(who), if who < 4 { 4000 } else { 4 }));
+    let mut net = network(3, Timing::DEFAULT, [ValidatorSet::staked(0, stakes).unwrap()]);
+    let copies: Vec<_> = net.hosts[..4].iter().map(|host| host.folder.snapshot(0)).collect();
+    net.run_until(35);
+    net.decisions.iter_mut().for_each(|(_, accepted)| *accepted = None);
+    for (who, copy) in copies.into_iter().enumerate() {
+        copy.create("since-0").unwrap();
+        copy.sync().unwrap();
+        net.hosts[who].folder = copy;
+        net.restart(who, 0);
+    }
+    assert!((0..3).all(|slot| !net.holds(0, slot) && net.holds(4, slot)));
+    net
+}
+
+#[test]
+fn rich_validators_fetch_what_only_poor_ones_have() {
+    let mut net = only_the_poor_have_blobs();
+    assert_stay_ready(&mut net, 0..4, 59..60);
+    assert_hold(&net, 0..4, 0..3);
+}
+
+#[test]
+fn rich_validators_fetch_what_only_poor_ones_have_once_those_are_back() {
+    let mut net = only_the_poor_have_blobs();
+    net.tamper = Box::new(|from, to, bytes| ((from < 4) == (to < 4)).then_some(bytes));
+    net.run_until(600);
+    net.tamper = Box::new(|_, _, bytes| Some(bytes));
+    assert_stay_ready(&mut net, 0..4, 636..637);
+    assert_hold(&net, 0..4, 0..3);
+}
+
+#[test]
+fn a_validator_that_starts_late_makes_nobody_unready() {
+    let mut net = launch_with_one_down(20);
+    net.wipe(0);
+    assert_stay_ready(&mut net, 1..20, 96..132);
 }
 
 #[test]
@@ -93,7 +174,6 @@ fn nodes_stay_ready_beside_peers_with_a_later_deadline() {
 }
 
 #[test]
-#[ignore = "known bug custody-91: is unready at"]
 fn a_node_stays_ready_just_after_a_restart_with_a_shorter_deadline() {
     let mut net = network(0, timing(12, 9), [set(0, 0..4)]);
     net.run_until(24);
@@ -169,14 +249,12 @@ fn restart_after_a_standstill(down: usize) -> TestNet {
 }
 
 #[test]
-#[ignore = "known bug custody-92: node 0 is unready at"]
 fn a_longer_period_does_not_wait_for_each_old_slot_without_a_blob() {
     let mut net = restart_after_a_standstill(0);
     assert_stay_ready(&mut net, 0..1, RESTART_S + 36..RESTART_S + 60);
 }
 
 #[test]
-#[ignore = "known bug custody-92: node 0 is unready at"]
 fn a_longer_period_does_not_wait_for_a_stopped_peer_on_slots_that_all_had_denied() {
     let mut net = restart_after_a_standstill(1);
     assert_stay_ready(&mut net, 0..1, RESTART_S + 120..RESTART_S + 144);
