@@ -16,8 +16,10 @@ lets them through. Three damaged ones, or having no row of a later slot, refuse 
 
 **Found by.** A tester.
 
-**Open** for those three rows. `unmarked_folder_with_three_damaged_rows` is marked.
-
 **Tried and undone.** Only a well-formed row with a header that the builder had not signed counted against a folder. Damaged rows then held nothing back, so a wrong key with a lagging client repaired them with its own.
 A tester showed that the owner was then refused, and that with eight such rows the wrong key's second start told the owner's verdicts as its own (real). That is worse than this bug.
 It could work if no row is repaired before the folder is proven, or if `give_back` removes those that the adopter wrote.
+
+**Second fix.** Both ideas together. Any damaged row holds the slots back, as before, but only a well-formed one with an unsigned header counts towards the three that refuse the folder.
+`unmarked_folder_with_three_damaged_rows` failed before. In the tester's script, in both forms, the wrong key changed no row and told no verdict (real).
+A folder is still refused if nothing in it speaks for its owner: every row from the first named on is damaged, or three headers are before any row has passed. The error says what to do.

@@ -1,5 +1,4 @@
 """A folder with no mark has three damaged rows, and its owner's client names those first. The owner is not refused."""
-# known bug runtime-43: FAILED: its own node runs on
 
 import contextlib
 

@@ -10,7 +10,8 @@
 //! it. If the join names too few, it is adopted meanwhile. Only a sound row shows a key: one that is
 //! another's refuses the folder, and so many of this key's as no other would have by chance prove it.
 //! Another chain's rows look damaged. So while all that have been examined are, the machine hears nothing,
-//! and writes over nothing, until a sound row or a few more damaged ones settle it.
+//! and writes over nothing, until a sound row settles it. It is refused after a few rows whose headers this
+//! chain's builders have not signed, or if it has no later row.
 //!
 //! Invariant: the verdicts that a folder had before its mark are told only once its rows have shown
 //! whose they are, or its operator has said so. Until then a second empty file names the newest of them.
@@ -25,8 +26,8 @@ use larkspur_chain_view::state::NodeState;
 use larkspur_grid::{Axis, Hash};
 use larkspur_protocol::{DiskError, Input};
 use larkspur_runtime::{InputSender, Stopped};
-use larkspur_store::{CustodyStore, Folder, Lock, RealFolder, VerdictLog};
-use larkspur_wire::{Band, Network, PublicKey, SlotInfo};
+use larkspur_store::{CustodyStore, Folder, Lock, RealFolder, VerdictLog, is_row_of_another_chain};
+use larkspur_wire::{Band, Keys, Network, PublicKey, SlotInfo};
 
 use super::config::Config;
 use crate::error::InvalidSetting;
@@ -36,8 +37,8 @@ const MARK: &str = "owner-";
 const UNPROVEN: &str = "unproven-";
 /// The rows that prove a folder are another key's too with a chance of 1 in 2 to this power, which is under 1e-9.
 const PROOF_BITS: u32 = 30;
-/// So many damaged rows, with no sound one, are taken for another chain's.
-const DAMAGED_MAX: usize = 3;
+/// So many rows of another chain, with no sound one, refuse a folder. Fewer may have damaged headers.
+const FOREIGN_MAX: usize = 3;
 
 /// Opens and locks `data_dir` for a builder's `key` on `chain`.
 pub(super) fn claim_for_builder(
@@ -76,6 +77,7 @@ pub(super) fn claim_for_gateway(config: &Config) -> Result<Option<Lock>, Invalid
 pub(super) fn claim_for_node(
     config: &Config,
     (network, key): (Network, PublicKey),
+    keys: Arc<dyn Keys>,
     state: &NodeState,
 ) -> Result<(RealFolder, Option<Adoption>), InvalidSetting> {
     let (folder, _lock, mark) = open(config, &network.chain, &key)?;
@@ -100,10 +102,12 @@ pub(super) fn claim_for_node(
         rows,
         own: 0,
         damaged: 0,
+        foreign: 0,
         newest,
         is_adopted: false,
         network,
         key,
+        keys,
         state,
         refusal,
     };
@@ -167,12 +171,15 @@ pub(super) struct Adoption {
     own: u32,
     /// How many of them did not pass.
     damaged: usize,
+    /// How many of those seem to be another chain's.
+    foreign: usize,
     /// The slot of the newest verdict that it had.
     newest: Option<u64>,
     /// Whether it has been marked, although it has yet to be judged.
     is_adopted: bool,
     network: Network,
     key: PublicKey,
+    keys: Arc<dyn Keys>,
     state: NodeState,
     refusal: InvalidSetting,
 }
@@ -238,7 +245,12 @@ impl Adoption {
             match CustodyStore::load(&self.folder, context, Axis::Row).map(|it| it.lines) {
                 Ok(lines) if lines.iter().any(|it| !band.contains(it.id())) => return Some(false),
                 Ok(lines) if !lines.is_empty() => self.own += 1,
-                Err(DiskError::Damaged) => self.damaged += 1,
+                Err(DiskError::Damaged) => {
+                    let (keys, builder) = (&*self.keys, &info.builder.key);
+                    self.damaged += 1;
+                    self.foreign +=
+                        usize::from(is_row_of_another_chain(&self.folder, keys, &context, builder));
+                }
                 // A file that is empty, unreadable or expired shows nothing.
                 _ => {}
             }
@@ -248,7 +260,7 @@ impl Adoption {
         }
         // Only the rows of later slots are sure to be named.
         let has_later = self.rows.last() > slots.iter().map(|info| &info.slot).max();
-        (self.has_only_damage() && (self.damaged >= DAMAGED_MAX || !has_later)).then_some(false)
+        (self.has_only_damage() && (self.foreign >= FOREIGN_MAX || !has_later)).then_some(false)
     }
 
     fn has_only_damage(&self) -> bool {
