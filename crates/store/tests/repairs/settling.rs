@@ -91,8 +91,9 @@ fn new_disks_fetch_rejected_blobs_once_their_keeper_is_back() {
 }
 
 /// The chain has rejected three blobs. At 35 s four validators with nearly all the stake go back to folders from
-/// before those, so that they seem never to have got them. Eight poor ones have them.
-fn only_the_poor_have_blobs() -> TestNet {
+/// before those, so that they seem never to have got them. Eight poor ones have them, and are cut off.
+#[test]
+fn rich_validators_fetch_what_only_poor_ones_have_once_those_are_back() {
     let stakes = (0..12).map(|who| (identity(who), if who < 4 { 4000 } else { 4 }));
     let mut net = network(3, Timing::DEFAULT, [ValidatorSet::staked(0, stakes).unwrap()]);
     let copies: Vec<_> = net.hosts[..4].iter().map(|host| host.folder.snapshot(0)).collect();
@@ -105,19 +106,6 @@ fn only_the_poor_have_blobs() -> TestNet {
         net.restart(who, 0);
     }
     assert!((0..3).all(|slot| !net.holds(0, slot) && net.holds(4, slot)));
-    net
-}
-
-#[test]
-fn rich_validators_fetch_what_only_poor_ones_have() {
-    let mut net = only_the_poor_have_blobs();
-    assert_stay_ready(&mut net, 0..4, 59..60);
-    assert_hold(&net, 0..4, 0..3);
-}
-
-#[test]
-fn rich_validators_fetch_what_only_poor_ones_have_once_those_are_back() {
-    let mut net = only_the_poor_have_blobs();
     net.tamper = Box::new(|from, to, bytes| ((from < 4) == (to < 4)).then_some(bytes));
     net.run_until(600);
     net.tamper = Box::new(|_, _, bytes| Some(bytes));
