@@ -14,6 +14,7 @@ use larkspur_wire::{SlotInfo, Time};
 use tokio::sync::{Mutex, OnceCell};
 use tokio::time::sleep;
 
+pub(crate) use self::lost_notes::Provenance;
 use crate::gateway::Gateway;
 use crate::retrieval::archive::ArchiveError;
 use crate::trails::Trail;

@@ -25,7 +25,7 @@ use crate::trails::Trail;
 
 /// For how many slots in a row builders must say that a payload never fits, before it makes way for
 /// its line. The chain may only be busy for a while, so a put that holds up nobody goes on.
-const MISFITS_MAX: usize = 10;
+pub(crate) const MISFITS_MAX: u32 = 10;
 
 /// How long to leave a builder that does not answer alone.
 fn offer_again_after(timing: Timing) -> Duration {

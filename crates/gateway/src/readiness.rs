@@ -33,6 +33,8 @@ pub enum Hindrance {
     LedgerBehind,
     #[error("the gateway cannot read from the validators, so no put is confirmed")]
     NoReads,
+    #[error("puts wait for an object of the archive's queue that cannot be read; the log names it")]
+    UnreadableQueue,
     #[error("the gateway is catching up with the last half hour's slots, and puts wait for that")]
     CatchingUp,
     #[error(
@@ -48,6 +50,9 @@ pub enum Hindrance {
 impl Gateway {
     /// What keeps puts from being confirmed, if anything does.
     pub fn hindrance(&self) -> Option<Hindrance> {
+        if self.mirror.is_held_up() {
+            return Some(Hindrance::UnreadableQueue);
+        }
         if self.admission.store_pace.is_too_slow() {
             return Some(Hindrance::SlowArchive);
         }

@@ -18,6 +18,7 @@ use crate::retrieval::archive::ArchiveError;
 use crate::retrieval::archive::outcomes::Outcome;
 use crate::retrieval::keeper::Keeper;
 use crate::retrieval::ledger::Ledger;
+use crate::ticket::Ticket;
 
 /// The notebook's folder. Each file is named for the slot that has its puts, or in which they failed.
 const FOLDER: &str = "outcomes";
@@ -147,6 +148,23 @@ impl Outcomes {
                 _ => Ok(true),
             },
         }
+    }
+
+    /// The same for the put of `ticket`, of which the outcome of an earlier put of its bytes says nothing.
+    pub async fn may_have_ended(&self, ticket: &Ticket) -> Result<bool, PutRefusal> {
+        if !self.may_have(ticket.id).await? {
+            return Ok(false);
+        }
+        Ok(match self.stored(ticket.id).await? {
+            Some(Outcome::Published(place, _)) => Some(place.slot) >= ticket.first_slot,
+            Some(Outcome::Failed(_)) => {
+                match self.ledger.archive.is_retry(ticket.id, ticket.serial).await {
+                    Err(error @ ArchiveError::Unreachable) => return Err(error.into()),
+                    is_retry => is_retry == Ok(false),
+                }
+            }
+            None => true,
+        })
     }
 
     /// Holds the archive against the notes, until it is dropped.

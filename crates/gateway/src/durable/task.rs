@@ -1,12 +1,13 @@
 //! The task that sees one durable put to its end.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use larkspur_builder::hash_payload;
 use larkspur_http::Party;
 use larkspur_http::ration::Claim;
-use larkspur_rollup::bundle::Payload;
+use larkspur_rollup::bundle::{ENTRY_BYTES, Payload};
 use larkspur_wire::Time;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
@@ -15,7 +16,7 @@ use crate::FINALITY_MAX;
 use crate::gateway::Gateway;
 use crate::notebook::DRAFT;
 use crate::outbox::Stage;
-use crate::publish::Terms;
+use crate::publish::{MISFITS_MAX, Terms};
 use crate::quota::Bill;
 use crate::refusal::PutRefusal;
 use crate::retrieval::archive::outcomes::Outcome;
@@ -29,6 +30,9 @@ const FINALITIES: u32 = 4;
 const RETRY_AFTER: Duration = Duration::from_secs(2);
 /// How often a file that cannot be read is tried, before its put fails.
 const READS_MAX: usize = 30;
+/// The cause for a put that is no longer offered, since a client may have been told that it had failed.
+const DOUBTED: &str = "the gateway's `data_dir` was lost or restored, and the put is too old to offer \
+                       again; it may have been published";
 
 /// A durable put that has just come.
 pub(crate) struct Arrival {
@@ -66,8 +70,9 @@ impl Gateway {
         let mut tasks = JoinSet::new();
         self.trails.recall((self.clock)()).await;
         // Every line is whole before any offer is made, or a put could pass an earlier one.
-        Box::pin(self.mirror.restore(&self.outcomes, &|| (self.clock)())).await;
-        let (tickets, shares) = self.recall_tickets().await;
+        let (now, least_life) = (|| (self.clock)(), |length| self.least_life(length));
+        let doubtful = Box::pin(self.mirror.restore(&self.outcomes, &now, &least_life)).await;
+        let (tickets, shares) = self.recall_tickets(&doubtful).await;
         let last = tickets.last().map_or(0, |ticket| ticket.serial);
         self.recalled_serial.send_modify(|serial| *serial = Some(last));
         let mut spent = self.mirror.files();
@@ -78,7 +83,7 @@ impl Gateway {
         }
         for ticket in tickets {
             spent.remove(&ticket.file(PAYLOADS));
-            tasks.spawn(self.clone().take_up(ticket));
+            tasks.spawn(self.clone().take_up(ticket, doubtful.contains(&ticket)));
         }
         let gateway = self.clone();
         tasks.spawn(async move { gateway.mirror.release(Vec::from_iter(spent)).await });
@@ -91,6 +96,16 @@ impl Gateway {
             for arrival in std::mem::take(&mut *self.arrivals.lock()) {
                 tasks.spawn(self.clone().take_on(arrival));
             }
+        }
+    }
+
+    /// How soon after it came a put of so many bytes can fail, unless its file is damaged.
+    fn least_life(&self, length: usize) -> Duration {
+        let lifetime = self.admission.patience * PATIENCES;
+        match length + 2 * ENTRY_BYTES > self.payload_bytes_max() / 2 {
+            // The first refusal can come just before its slot, and the last just after the one before.
+            true => lifetime.min(self.network.timing.slot() * (MISFITS_MAX - 2)),
+            false => lifetime,
         }
     }
 
@@ -107,7 +122,8 @@ impl Gateway {
     }
 
     /// Puts the tickets of earlier runs back in their lines, and gives the owners' in order, and the others.
-    async fn recall_tickets(&self) -> (Vec<Ticket>, Vec<Ticket>) {
+    /// Those that are `doubtful` need have no file.
+    async fn recall_tickets(&self, doubtful: &BTreeSet<Ticket>) -> (Vec<Ticket>, Vec<Ticket>) {
         let notebook = &self.ledger.notebook;
         let list = notebook.insist(|files| {
             let payloads = files.list(PAYLOADS)?;
@@ -123,6 +139,8 @@ impl Gateway {
         }
         let [mut owners, mut shares] =
             names.map(|names| Vec::from_iter(names.iter().filter_map(|name| Ticket::parse(name))));
+        owners.retain(|ticket| !doubtful.contains(ticket));
+        owners.extend(doubtful);
         let mut outbox = self.outbox.lock();
         outbox.number_after(self.mirror.last_ended());
         // A put has two files if the first could not be removed when it ended. The later one counts.
@@ -165,7 +183,7 @@ impl Gateway {
         tokio::join!(biased; insist(|| self.mirror.fill(&cell, &payload.bytes)), note);
     }
 
-    async fn take_up(self: Arc<Self>, ticket: Ticket) {
+    async fn take_up(self: Arc<Self>, ticket: Ticket, is_doubtful: bool) {
         if let Some(outcome) = insist(|| self.earlier_end(&ticket)).await {
             cov_mark::hit!(recalled_put_has_ended);
             return self.mirror.release(self.conclude(ticket, &outcome).await).await;
@@ -175,6 +193,7 @@ impl Gateway {
             None => self.load_from_mirror(ticket).await,
         };
         let outcome = match payload {
+            Some(payload) if is_doubtful => Box::pin(self.look_for(&ticket, &payload)).await,
             Some(payload) => {
                 // It has been taken on, so it goes ahead even if it gets no room. The last run's limit bounds these.
                 let _room = self.admission.admit_as(ticket.client, payload.bytes.len());
@@ -195,12 +214,16 @@ impl Gateway {
     /// How the put of `ticket` has ended, if it has. Its file proves nothing: the removal may have
     /// failed, or the folder may be a copy.
     async fn earlier_end(&self, ticket: &Ticket) -> Result<Option<Outcome>, PutRefusal> {
-        if let Some(Outcome::Published(place, start)) = self.outcome(ticket.id).await?
+        let outcome = self.outcome(ticket.id).await;
+        if let Ok(Some(Outcome::Published(place, start))) = &outcome
             && place.slot >= self.first_slot(ticket)
         {
-            return Ok(Some(Outcome::Published(place, start)));
+            return Ok(Some(Outcome::Published(place.clone(), *start)));
         }
-        Ok(self.ledger.archive.dropped(ticket.id, ticket.serial).await?.map(Outcome::Failed))
+        match self.ledger.archive.dropped(ticket.id, ticket.serial).await? {
+            Some(cause) => Ok(Some(Outcome::Failed(cause))),
+            None => outcome.map(|_| None),
+        }
     }
 
     /// The first slot in which an outcome is that of `ticket`. For an older version's, its trail tells.
@@ -224,15 +247,30 @@ impl Gateway {
         payload_of(ticket, self.mirror.copy_of(&ticket.file(PAYLOADS)).await?).await
     }
 
+    /// Ends a put that may have failed, by what the ledger shows. Until then it has no status.
+    async fn look_for(&self, ticket: &Ticket, payload: &Payload) -> Outcome {
+        let publisher = self.outbox.lock().begin(ticket.id);
+        let _turn = publisher.lock().await;
+        self.see_back_to(Time(ticket.serial)).await;
+        let terms = self.terms_of(ticket, Instant::now());
+        match timeout(FINALITY_MAX, self.outlast_offers(terms, payload)).await {
+            Ok(Some(place)) => self.published(place),
+            Ok(None) | Err(_) => Outcome::Failed(DOUBTED.into()),
+        }
+    }
+
+    fn terms_of<'a>(&self, ticket: &'a Ticket, give_up: Instant) -> Terms<'a> {
+        let client = self.admission.pseudonym_of(ticket.client);
+        let party = Party::Client(client);
+        Terms { party, client, give_up, ticket: Some(ticket), bill: const { &Bill::Free } }
+    }
+
     /// Offers `payload` until a blob has it or its time is up. Only a payload that never fits ends before that.
     async fn pursue(&self, ticket: &Ticket, payload: &Payload) -> Outcome {
         let publisher = self.outbox.lock().begin(ticket.id);
         let _turn = publisher.lock().await;
-        let (client, lifetime) =
-            (self.admission.pseudonym_of(ticket.client), self.admission.patience * PATIENCES);
-        let (party, give_up) =
-            (Party::Client(client), Instant::now() + lifetime + FINALITY_MAX * FINALITIES);
-        let terms = Terms { party, client, give_up, ticket: Some(ticket), bill: &Bill::Free };
+        let lifetime = self.admission.patience * PATIENCES;
+        let terms = self.terms_of(ticket, Instant::now() + lifetime + FINALITY_MAX * FINALITIES);
         // A put that came back from the archive has no trail, though it may have been offered.
         let untraced = match self.is_of_an_earlier_run(ticket) {
             true => self.last_offer_of_earlier_runs().await,
@@ -267,7 +305,7 @@ impl Gateway {
         };
         match published {
             Ok(Some(place)) => {
-                self.note_if_large(client, &place);
+                self.note_if_large(terms.client, &place);
                 tracing::info!(
                     slot = place.slot,
                     bytes = payload.bytes.len(),

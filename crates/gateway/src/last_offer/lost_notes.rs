@@ -19,7 +19,7 @@ use crate::notebook::{Files, STAMP};
 
 /// What the notes say of themselves when a run begins.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
-enum Provenance {
+pub(crate) enum Provenance {
     /// No gateway has used them.
     New,
     /// They are of a version that wrote no stamp.
@@ -32,7 +32,7 @@ enum Provenance {
 }
 
 impl Provenance {
-    fn of(files: &dyn Files) -> io::Result<Self> {
+    pub fn of(files: &dyn Files) -> io::Result<Self> {
         let Ok(text) = files.read(STAMP) else { return Ok(Self::Copied) };
         if text.is_empty() {
             let is_new = files.list("receipts")?.is_empty();

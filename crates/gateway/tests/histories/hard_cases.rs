@@ -10,6 +10,7 @@ mod ledger;
 mod namespaces;
 mod not_found;
 mod notes;
+mod put_backups;
 mod put_charges;
 mod put_lines;
 mod put_mirror;

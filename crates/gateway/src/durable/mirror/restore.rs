@@ -1,4 +1,7 @@
 //! Reading the mirror at the start of a run, and giving `data_dir` the files that it has lost.
+//!
+//! A live archive looks like a backup that lacks a put's failure. So a put that the original `data_dir`
+//! does not vouch for is *doubtful* once it is old enough to have failed, and is then offered no more.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
@@ -13,12 +16,13 @@ use tokio::time::{Instant, sleep};
 use super::{Cell, ENDED, Mirror, PARTS_AT_ONCE, Progress, REST, State, UPLOADS_BYTES_MAX};
 use crate::durable::Outcomes;
 use crate::durable::task::insist;
+use crate::last_offer::Provenance;
 use crate::refusal::PutRefusal;
 use crate::retrieval::archive::ArchiveError;
 use crate::retrieval::archive::queues::{Label, PART_BYTES};
 use crate::ticket::{PAYLOADS, SHARES, Ticket};
 
-/// How long a run waits for cells that cannot be read, before it takes them for lost.
+/// How long a run whose `data_dir` is the original waits for cells that cannot be read.
 const UNREADABLE_MAX: Duration = Duration::from_mins(5);
 /// How much of a slot's custody must be left, for a starting gateway to look for its puts there.
 const SEARCH_TIME: Duration = Duration::from_mins(5);
@@ -29,15 +33,23 @@ const TOO_OLD: &str = "the gateway lost its `data_dir`, and the archive's copy i
 impl Mirror {
     /// Gives `data_dir` the files of the queue that it has lost, however long that takes. It comes
     /// before all else that a run does with its mirror.
+    ///
+    /// Gives the doubtful puts, by the `least_life` of a put of so many bytes. Their files are not
+    /// brought back, so the next run doubts them too.
     pub(in crate::durable) async fn restore(
         &self,
         outcomes: &Outcomes,
         now: &(dyn Fn() -> Time + Sync),
-    ) {
+        least_life: &(dyn Fn(usize) -> Duration + Sync),
+    ) -> BTreeSet<Ticket> {
         let notebook = &self.ledger.notebook;
         if !notebook.has_files() {
-            return;
+            return BTreeSet::new();
         }
+        // No put of this gateway fails from here on, so a slow start makes none doubtful.
+        let started = now();
+        let is_overdue =
+            |ticket: &Ticket, length| started.since(Time(ticket.serial)) >= least_life(length);
         let known = notebook.insist(|files| {
             let mut known = BTreeSet::new();
             for folder in [PAYLOADS, SHARES] {
@@ -47,18 +59,28 @@ impl Mirror {
             Ok((known, files.read(ENDED).unwrap_or_default()))
         });
         let (known, ended) = known.await;
+        let is_a_copy = notebook.insist(Provenance::of).await == Provenance::Copied;
         let ended = ended
             .split_once(' ')
             .and_then(|(least, greatest)| Some(least.parse().ok()?..=greatest.parse().ok()?));
         let _restoring = self.restoring.lock().await;
         let (count, labels) = insist(|| self.labels()).await;
-        let mut lost = Vec::new();
+        let (mut lost, mut doubtful) = (Vec::new(), BTreeSet::new());
+        if is_a_copy {
+            let lengths = BTreeMap::from_iter(labels.values().map(|it| (&it.file, it.length)));
+            doubtful.extend(known.iter().filter_map(|file| {
+                // The tickets of older versions have no time.
+                let ticket = ticket_in(PAYLOADS, file).filter(|it| it.first_slot.is_some())?;
+                is_overdue(&ticket, lengths.get(file).copied().unwrap_or(0)).then_some(ticket)
+            }));
+        }
         for (cell, label) in labels.iter().filter(|(_, label)| !known.contains(&label.file)) {
-            let ticket = [PAYLOADS, SHARES].iter().find_map(|folder| ticket_in(folder, label));
-            let Some(Ticket { id, serial, .. }) = ticket else { continue };
+            let ticket =
+                [PAYLOADS, SHARES].iter().find_map(|folder| ticket_in(folder, &label.file));
+            let Some(ticket) = ticket else { continue };
             // The note alone proves nothing: a copy of a live folder may have listed the files before it read that.
-            let may_have_ended = ended.as_ref().is_some_and(|ended| ended.contains(&serial));
-            if !may_have_ended || !insist(|| outcomes.may_have(id)).await {
+            let may_have_ended = ended.as_ref().is_some_and(|ended| ended.contains(&ticket.serial));
+            if !may_have_ended || !insist(|| outcomes.may_have_ended(&ticket)).await {
                 lost.push(*cell);
             }
         }
@@ -66,13 +88,26 @@ impl Mirror {
             tracing::warn!(files = lost.len(), "the archive has queued puts that `data_dir` lacks");
         }
         let labelled = &labels;
-        let fetch = |cell: u64| insist(move || self.fetch(cell, &labelled[&cell], now()));
-        stream::iter(lost).for_each_concurrent(REQUESTS_MAX, fetch).await;
+        let fetch = |cell: u64| async move {
+            let label = &labelled[&cell];
+            // This comes first, since the next run cannot tell that the file was ever gone.
+            if let Some(ticket) = ticket_in(PAYLOADS, &label.file) {
+                let is_judged = insist(|| self.drop_if_stale(ticket, now())).await;
+                if !is_judged || is_overdue(&ticket, label.length) {
+                    return Some(ticket);
+                }
+            }
+            insist(|| self.fetch(cell, label)).await;
+            None
+        };
+        let unfetched = stream::iter(lost).map(fetch).buffer_unordered(REQUESTS_MAX);
+        doubtful.extend(unfetched.collect::<Vec<_>>().await.into_iter().flatten());
         self.take_over(labels, ended);
         // One long queue must not slow every later start.
         if count > 4 * self.cells_needed() {
             _ = self.queue().put_cells(self.cells_needed()).await;
         }
+        doubtful
     }
 
     /// Waits for the archive's part of [`Self::restore`], if that is under way, and tells whether it was.
@@ -94,7 +129,7 @@ impl Mirror {
         let queue = &self.queue();
         let count = queue.cells().await?;
         let read = |cell| async move {
-            let label = self.patiently(|| queue.label(cell)).await?;
+            let label = self.patiently(&queue.label_name(cell), || queue.label(cell)).await?;
             Ok::<_, ArchiveError>(label.map(|label| (cell, label)))
         };
         let labels: Vec<_> =
@@ -104,29 +139,59 @@ impl Mirror {
         Ok((count, labels.into_iter().flatten().collect()))
     }
 
-    /// Does `read`. A part of the store may be down, so what is unreadable counts as empty only after a while.
-    async fn patiently<T: Default, F>(&self, read: impl Fn() -> F) -> Result<T, ArchiveError>
+    /// Does the `read` of `object`. A part of the store may be down, so what is unreadable counts as
+    /// empty only after a while, and only beside a `data_dir` that has lost no put.
+    async fn patiently<T: Default, F>(
+        &self,
+        object: &str,
+        read: impl Fn() -> F,
+    ) -> Result<T, ArchiveError>
     where
         F: Future<Output = Result<T, ArchiveError>>,
     {
+        let mut is_reported = false;
         loop {
             match read().await {
                 Err(ArchiveError::Unreadable) => {}
                 content => return content,
             }
-            if self.unreadable_since.get_or_init(Instant::now).elapsed() >= UNREADABLE_MAX {
-                tracing::error!("a cell of the archive's queue cannot be read, and is given up");
+            if !std::mem::replace(&mut is_reported, true) {
+                tracing::error!(
+                    object,
+                    "puts wait for an object of the archive's queue that cannot be read; to give it up, remove it"
+                );
+            }
+            if self.unreadable_since.get_or_init(Instant::now).elapsed() >= UNREADABLE_MAX
+                && self.has_original_notes().await
+            {
+                tracing::error!(object, "an object of the archive's queue is given up");
                 return Ok(T::default());
             }
             sleep(REST).await;
         }
     }
 
+    /// Whether `data_dir` is the one that the last run on this archive left.
+    async fn has_original_notes(&self) -> bool {
+        let provenance = self.ledger.notebook.work(Provenance::of).await;
+        self.ledger
+            .own_identity()
+            .await
+            .is_some_and(|own| provenance == Ok(Provenance::Original(own)))
+    }
+
+    /// Whether the start has found an object unreadable, and has yet to end.
+    pub fn is_held_up(&self) -> bool {
+        self.unreadable_since.get().is_some() && self.restoring.try_lock().is_err()
+    }
+
     /// The file of this `length` in `cell`, without the parts that are lost.
     async fn read(&self, cell: u64, length: usize) -> Result<Vec<u8>, PutRefusal> {
         let queue = &self.queue();
         let parts = stream::iter(0..length.div_ceil(PART_BYTES));
-        let parts = parts.map(|part| self.patiently(move || queue.part(cell, part)));
+        let parts = parts.map(|part| async move {
+            self.patiently(&queue.part_name(cell, part), || queue.part(cell, part)).await
+        });
         let bytes = parts.buffered(PARTS_AT_ONCE).try_collect::<Vec<_>>().await?.concat();
         self.ledger.check_identity().await?;
         Ok(bytes)
@@ -140,25 +205,24 @@ impl Mirror {
     }
 
     /// Keeps a put whose file is gone from being offered, if it may have ended without a trace in its
-    /// cell: the last release empties none, and the archive may be a backup.
-    async fn drop_if_stale(&self, ticket: Ticket, now: Time) -> Result<(), ArchiveError> {
+    /// cell: the last release empties none, and the archive may be a backup. False if it cannot tell.
+    async fn drop_if_stale(&self, ticket: Ticket, now: Time) -> Result<bool, ArchiveError> {
         let (archive, Ticket { id, serial, .. }) = (&self.ledger.archive, ticket);
         let is_old = now.since(Time(serial)) + SEARCH_TIME > self.ledger.timing().custody();
-        let cause = archive.failure_since(id, serial).await?;
+        let failure = || async { archive.failure_since(id, serial).await.map(Some) };
+        let Some(cause) = self.patiently(&format!("puts/*/*/{id}*"), failure).await? else {
+            return Ok(false);
+        };
         if let Some(cause) = cause.as_deref().or(is_old.then_some(TOO_OLD))
             && archive.dropped(id, serial).await?.is_none()
         {
             archive.put_dropped(id, serial, cause).await?;
         }
-        Ok(())
+        Ok(true)
     }
 
     /// Copies the file in `cell` to `data_dir`. If it is damaged, its put then fails as for any damaged file.
-    async fn fetch(&self, cell: u64, label: &Label, now: Time) -> Result<(), PutRefusal> {
-        // This comes first, since the next run cannot tell that the file was ever gone.
-        if let Some(ticket) = ticket_in(PAYLOADS, label) {
-            self.drop_if_stale(ticket, now).await?;
-        }
+    async fn fetch(&self, cell: u64, label: &Label) -> Result<(), PutRefusal> {
         let (file, bytes) = (label.file.clone(), self.read(cell, label.length).await?);
         Ok(self.ledger.notebook.work_aside(move |files| files.store(&file, &bytes)).await?)
     }
@@ -176,8 +240,8 @@ impl Mirror {
     }
 }
 
-/// The ticket of the file that `label` names, if that is in `folder`.
-fn ticket_in(folder: &str, label: &Label) -> Option<Ticket> {
-    let ticket = Ticket::parse(label.file.split_once('/')?.1)?;
-    (ticket.file(folder) == label.file).then_some(ticket)
+/// The ticket of `file`, if that is in `folder`.
+fn ticket_in(folder: &str, file: &str) -> Option<Ticket> {
+    let ticket = Ticket::parse(file.split_once('/')?.1)?;
+    (ticket.file(folder) == file).then_some(ticket)
 }

@@ -120,8 +120,12 @@ impl Archive {
 
     /// Why the put of `id` with the ticket number `serial` was given up, if it was.
     pub(crate) async fn dropped(&self, id: PutId, serial: u64) -> Result<Option<String>> {
-        let name = format!("{}+{serial}", name("dropped", id));
-        let cause = match self.insist(|| self.read(&name)).await {
+        self.cause_in(&format!("{}+{serial}", name("dropped", id))).await
+    }
+
+    /// The cause of a failure, if there is an object `name`.
+    async fn cause_in(&self, name: &str) -> Result<Option<String>> {
+        let cause = match self.insist(|| self.read(name)).await {
             Err(ArchiveError::Missing) => return Ok(None),
             Err(ArchiveError::Damaged) => {
                 Bytes::from("the cause is lost; it may have been published")
@@ -147,12 +151,17 @@ impl Archive {
 
     /// Why `id` was given up, if that came after [`Self::note_retry`] for the ticket number `serial`.
     pub(crate) async fn failure_since(&self, id: PutId, serial: u64) -> Result<Option<String>> {
-        let (failed, retried) = (name("failed", id), format!("{}+{serial}", name("retried", id)));
-        let Some(cause) = self.if_there(|| self.read(&failed)).await? else { return Ok(None) };
-        match self.insist(|| self.read(&retried)).await {
-            Err(ArchiveError::Missing) => Ok(Some(String::from_utf8_lossy(&cause).into())),
-            Err(error @ ArchiveError::Unreachable) => Err(error),
-            _ => Ok(None),
+        let Some(cause) = self.cause_in(&name("failed", id)).await? else { return Ok(None) };
+        Ok((!self.is_retry(id, serial).await?).then_some(cause))
+    }
+
+    /// Whether the put with the ticket number `serial` came after a failure of `id`.
+    pub(crate) async fn is_retry(&self, id: PutId, serial: u64) -> Result<bool> {
+        let name = format!("{}+{serial}", name("retried", id));
+        match self.insist(|| self.read(&name)).await {
+            Err(ArchiveError::Missing) => Ok(false),
+            Ok(_) | Err(ArchiveError::Damaged) => Ok(true),
+            Err(error) => Err(error),
         }
     }
 

@@ -59,6 +59,14 @@ impl Queue<'_> {
         self.archive.write(&format!("{}/cells", self.folder), &count.to_le_bytes()).await
     }
 
+    pub fn label_name(&self, cell: u64) -> String {
+        format!("{}/{cell}", self.folder)
+    }
+
+    pub fn part_name(&self, cell: u64, part: usize) -> String {
+        format!("{}/{cell}-{part}", self.folder)
+    }
+
     /// Whether the label of `cell` is lost or damaged, or with no cell their count.
     pub async fn lacks(&self, cell: Option<u64>) -> Result<bool> {
         let name = cell.map_or("cells".into(), |cell| cell.to_string());
@@ -68,7 +76,7 @@ impl Queue<'_> {
 
     /// The label of `cell`, unless that is free or lost.
     pub async fn label(&self, cell: u64) -> Result<Option<Label>> {
-        let name = format!("{}/{cell}", self.folder);
+        let name = self.label_name(cell);
         let content = empty_if_lost(self.archive.insist(|| self.archive.read(&name)).await)?;
         Ok(str::from_utf8(&content).ok().and_then(|text| {
             let (length, file) = text.split_once(' ')?;
@@ -78,17 +86,16 @@ impl Queue<'_> {
 
     pub async fn put_label(&self, cell: u64, label: Option<&Label>) -> Result<()> {
         let text = label.map(|label| format!("{} {}", label.length, label.file));
-        let name = format!("{}/{cell}", self.folder);
-        self.archive.write(&name, text.unwrap_or_default().as_bytes()).await
+        self.archive.write(&self.label_name(cell), text.unwrap_or_default().as_bytes()).await
     }
 
     /// A part of the file in `cell`, which is empty if it is lost.
     pub async fn part(&self, cell: u64, part: usize) -> Result<Bytes> {
-        let name = format!("{}/{cell}-{part}", self.folder);
+        let name = self.part_name(cell, part);
         empty_if_lost(self.archive.insist(|| self.archive.read_sized(&name, PART_BYTES)).await)
     }
 
     pub async fn put_part(&self, cell: u64, part: usize, bytes: &[u8]) -> Result<()> {
-        self.archive.write(&format!("{}/{cell}-{part}", self.folder), bytes).await
+        self.archive.write(&self.part_name(cell, part), bytes).await
     }
 }

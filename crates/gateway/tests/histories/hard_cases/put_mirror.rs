@@ -251,7 +251,6 @@ async fn an_old_backup_publishes_nothing_again() {
 }
 
 #[tokio::test(start_paused = true)]
-#[ignore = "known bug puts-31: BROKEN: it is queued again"]
 async fn a_fresh_backup_revives_no_failed_put() {
     let (world, files) = (unsteady_world(0, 0.0).await, Arc::new(Memory::default()));
     let shelf = Shelf::beside(Notebook::new(files.clone()));
@@ -317,7 +316,6 @@ async fn an_unreadable_cell_is_waited_for() {
 }
 
 #[tokio::test(start_paused = true)]
-#[ignore = "known bug puts-32: BROKEN: the put is lost"]
 async fn a_cell_outlasts_a_long_outage() {
     demand(false, outlasts_an_outage("1", 900 * SECOND).await, "the put is lost");
 }
@@ -377,7 +375,14 @@ async fn a_queue_is_read_from_an_archive_that_is_mounted_late() {
     assert!(running.gateway.ledger.check_identity().await.is_err(), "set-up");
     files.remove("archive").unwrap();
     sleep(5 * SLOT).await;
-    demand(false, running.status(&line[0]).await.is_some(), "the put is unknown");
+    let status = running.gateway.status(line[0].id()).await;
+    demand(false, status != Ok(None), "the put is unknown");
+    // New puts must leave its cell alone, so that the next start publishes the whole line.
+    _ = running.gateway.put_durably(&client(1), batch()).await;
+    drop(running);
+    let running = world.start(&shelf, USUAL);
+    sleep(5 * SLOT).await;
+    assert_in_order(&running, &line).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -469,7 +474,6 @@ async fn a_slow_copy_of_a_live_folder_hides_no_put() {
 }
 
 #[tokio::test(start_paused = true)]
-#[ignore = "known bug puts-37: BROKEN: the queued put is dropped"]
 async fn a_slow_copy_of_a_live_folder_hides_no_retry() {
     restore_a_slow_copy(true).await;
 }

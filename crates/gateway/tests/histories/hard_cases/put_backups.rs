@@ -1,0 +1,166 @@
+//! A start does not offer a put that may have failed, and does not take an earlier put's outcome for its own.
+
+use super::notes::world_and_files;
+use super::put_lines::assert_in_order;
+use super::*;
+use crate::PutStatus;
+use crate::notebook::Files;
+use crate::retrieval::archive::outcomes::Outcome;
+
+/// A chain that the test drives, and a gateway's two folders.
+struct Site {
+    world: World,
+    shelf: Arc<Shelf>,
+    files: Arc<Memory>,
+}
+
+impl Site {
+    fn new() -> Self {
+        let world =
+            World { chain: Chain::new(None), extras: Arc::default(), _task: JoinSet::new() };
+        let files = Arc::new(Memory::default());
+        Self { world, shelf: Shelf::beside(Notebook::new(files.clone())), files }
+    }
+
+    /// Lets so many `slots` pass. If they are `busy`, the chain has data of its own in each blob.
+    async fn pass(&self, slots: u8, is_accepted: bool, is_busy: bool) {
+        let chain = &self.world.chain;
+        for slot in 0..slots {
+            chain.announce(0);
+            sleep(NOTICE).await;
+            let payloads = match is_busy {
+                true => chain.take_offers_behind(Payload::new(vec![slot; 500].into())),
+                false => chain.take_offers(),
+            };
+            chain.decide(is_accepted.then_some(payloads));
+            sleep(SLOT - NOTICE).await;
+        }
+    }
+
+    /// Starts a gateway on a healthy chain, and demands that `payload` stays failed.
+    async fn assert_stays_failed(&self, payload: &Payload) {
+        let running = self.world.start(&self.shelf, USUAL);
+        self.pass(6, true, false).await;
+        assert!(!self.world.chain.truth().published.contains_key(&payload.digest), "it is revived");
+        assert!(matches!(running.status(payload).await, Some(PutStatus::Failed(_))));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_restore_revives_a_put_that_ran_out_of_time() {
+    for (keeps_data_dir, is_a_retry) in [(false, false), (false, true), (true, true)] {
+        let site = Site::new();
+        let running = site.world.start(&site.shelf, USUAL);
+        site.pass(2, false, false).await;
+        if is_a_retry {
+            let failure = Outcome::Failed("too late".into());
+            running.gateway.ledger.archive.put_outcome(batch().id(), 0, &failure).await.unwrap();
+        }
+        running.queue(&batch()).await;
+        let backup = (site.shelf.disk.lock().objects.clone(), site.files.copy());
+        site.pass(64, false, false).await;
+        assert!(matches!(running.status(&batch()).await, Some(PutStatus::Failed(_))), "set-up");
+        drop(running);
+        site.shelf.disk.lock().objects = backup.0;
+        if !keeps_data_dir {
+            site.files.restore(backup.1);
+        }
+        site.assert_stays_failed(&batch()).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_revives_no_put_that_never_fitted() {
+    let site = Site::new();
+    let running = site.world.start(&site.shelf, USUAL);
+    let longest = Payload::new(vec![1; running.gateway.payload_bytes_max()].into());
+    running.queue(&longest).await;
+    running.queue(&batch()).await;
+    let backup = site.shelf.disk.lock().objects.clone();
+    site.pass(20, true, true).await;
+    assert!(matches!(running.status(&longest).await, Some(PutStatus::Failed(_))), "set-up");
+    drop(running);
+    site.shelf.disk.lock().objects = backup;
+    site.files.restore(Default::default());
+    site.assert_stays_failed(&longest).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_original_data_dir_keeps_its_queue_over_a_long_stop() {
+    let site = Site::new();
+    let running = site.world.start(&site.shelf, USUAL);
+    site.pass(2, false, false).await;
+    running.queue(&batch()).await;
+    drop(running);
+    site.pass(64, false, false).await;
+    let running = site.world.start(&site.shelf, USUAL);
+    site.pass(6, true, false).await;
+    assert_in_order(&running, &[batch()]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_failure_that_cannot_be_read_still_counts() {
+    for is_damaged in [false, true] {
+        let site = Site::new();
+        let untold = site.world.start_untold(&site.shelf, USUAL);
+        untold.queue(&batch()).await;
+        // The last release writes only this, and removes the file.
+        let failure = Outcome::Failed("too late".into());
+        untold.gateway.ledger.archive.put_outcome(batch().id(), 0, &failure).await.unwrap();
+        drop(untold);
+        site.files.restore(Default::default());
+        let name = format!("puts/failed/{:02x}/{}", batch().digest.0[0], batch().id());
+        match is_damaged {
+            true => drop(site.shelf.disk.lock().objects.insert(path(&name), "rot".into())),
+            false => site.shelf.spoil_sector(&name),
+        }
+        let recover = async {
+            sleep(SLOT).await;
+            site.shelf.unreadable.lock().unwrap().clear();
+        };
+        let payload = batch();
+        tokio::join!(site.assert_stays_failed(&payload), recover);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_bad_sector_in_the_mirror_is_reported_until_it_is_given_up() {
+    for is_wiped in [true, false] {
+        let (world, shelf, files) = world_and_files().await;
+        let running = world.start(&shelf, USUAL);
+        running.queue(&batch()).await;
+        sleep(3 * SLOT).await;
+        drop(running);
+        if is_wiped {
+            files.restore(Default::default());
+        }
+        let label = format!("queues/{}/0", hex::encode([0; 32]));
+        shelf.spoil_sector(&label);
+        let running = world.start(&shelf, USUAL);
+        sleep(30 * SLOT).await;
+        let hindrance = is_wiped.then_some(crate::Hindrance::UnreadableQueue);
+        assert_eq!(running.gateway.hindrance(), hindrance);
+        if is_wiped {
+            shelf.remove(&label);
+            shelf.unreadable.lock().unwrap().clear();
+        }
+        running.put(&Payload::new("a later put".into())).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_copy_of_a_live_folder_hides_no_repeat_of_a_published_put() {
+    let (world, shelf, files) = world_and_files().await;
+    let running = world.start(&shelf, USUAL);
+    running.queue(&batch()).await;
+    sleep(35 * 60 * SECOND).await;
+    running.put(&Payload::new("a later put".into())).await;
+    drop(running);
+    world.start_untold(&shelf, USUAL).queue(&batch()).await;
+    // The copy has missed its file, and has the note that a later put left.
+    files.remove(&format!("puts/{}", files.list("puts").unwrap()[0])).unwrap();
+    files.replace("ended", &format!("0 {}", world.chain.now().0)).unwrap();
+    let _running = world.start(&shelf, USUAL);
+    sleep(6 * SLOT).await;
+    assert_eq!(world.chain.truth().published[&batch().digest], 2);
+}
