@@ -115,8 +115,8 @@ impl Mirror {
         if progress.is_done {
             return Ok(());
         }
-        // Another archive may have a put of this key in that cell.
-        if self.ledger.archive.is_foreign() {
+        // Another archive may have a put of this key in that cell, and may have come since the last try.
+        if self.ledger.archive.is_foreign() || progress.unanswered > 0 {
             self.ledger.check_identity().await?;
         }
         progress.length = bytes.len();

@@ -54,6 +54,8 @@ struct State {
     known: Option<Known>,
     /// What the note in `data_dir` says.
     noted: Option<Known>,
+    /// The identity that this run has last taken for its own.
+    accepted: Option<u64>,
     /// The number and the outcome of the latest check.
     latest: Option<(u64, Result<(), IdentityError>)>,
 }
@@ -168,6 +170,14 @@ impl Ledger {
             (false, false) if self.has_had(known.identity).await? => known.identity,
             _ => return Err(IdentityError::Foreign),
         };
+        // Only a start reads the queue. This run would deny those puts, and overwrite them.
+        if state.accepted.is_some_and(|accepted| accepted != identity)
+            && let Some(key) = self.key()
+            && self.archive.queue(key).may_have_files().await?
+        {
+            return Err(IdentityError::Foreign);
+        }
+        state.accepted = Some(identity);
         known.reach.into_iter().for_each(|slot| self.reach_back_to(slot));
         let origin = self.catalogue.borrow().origin.or(known.origin);
         let reach = self.catalogue.borrow().filled_from();

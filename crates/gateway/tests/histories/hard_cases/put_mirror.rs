@@ -363,7 +363,6 @@ async fn a_part_that_a_late_write_empties_is_written_again() {
 }
 
 #[tokio::test(start_paused = true)]
-#[ignore = "known bug puts-28: BROKEN: the put is unknown"]
 async fn a_queue_is_read_from_an_archive_that_is_mounted_late() {
     let (world, shelf, files) = world_and_files().await;
     let (line, volume) = backed_up(&world, &shelf).await;
