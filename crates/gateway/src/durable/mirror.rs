@@ -83,7 +83,7 @@ struct Progress {
     /// Whether the archive has the file, or needs it no more.
     is_done: bool,
     length: usize,
-    /// How many tries to write it have begun and not succeeded.
+    /// How many tries to write it have begun, and have not succeeded at once.
     unanswered: usize,
 }
 
@@ -127,12 +127,14 @@ impl Mirror {
             queue.put_part(cell.number, part, bytes).await
         };
         let parts = stream::iter(0..bytes.len().div_ceil(PART_BYTES)).map(upload);
-        let parts = parts.buffer_unordered(PARTS_AT_ONCE).try_collect::<()>();
+        let parts = parts
+            .buffer_unordered(PARTS_AT_ONCE)
+            .try_fold(true, async |all, is_first_try| Ok(all && is_first_try));
         let (parts, count) = tokio::join!(biased; parts, self.count(cell.number));
-        parts.and(count)?;
+        let are_first_tries = count.and(parts)?;
         let label = Label { file: cell.file.clone(), length: bytes.len() };
-        queue.put_label(cell.number, Some(&label)).await?;
-        progress.unanswered -= 1;
+        let is_first_try = queue.put_label(cell.number, Some(&label)).await?;
+        progress.unanswered -= usize::from(are_first_tries && is_first_try);
         self.ledger.check_identity().await?;
         progress.is_done = true;
         Ok(())
@@ -195,21 +197,25 @@ impl Mirror {
         let empty = || async {
             // Another archive may have a put of this key in that cell.
             self.ledger.check_identity().await?;
-            queue.put_label(number, None).await?;
+            let mut are_first_tries = queue.put_label(number, None).await?;
             for part in 0..length.div_ceil(PART_BYTES) {
-                queue.put_part(number, part, &[]).await?;
+                are_first_tries &= queue.put_part(number, part, &[]).await?;
             }
-            Ok::<_, PutRefusal>(())
+            Ok::<_, PutRefusal>(are_first_tries)
         };
-        while Box::pin(empty()).await.is_err() {
-            has_failed = true;
+        loop {
+            let emptied = Box::pin(empty()).await;
+            has_failed |= emptied != Ok(true);
+            if emptied.is_ok() {
+                break;
+            }
             sleep(REST).await;
         }
         sleep(if has_failed { REST_AFTER_FAILURE } else { REST }).await;
         self.state.lock().free.insert(number);
     }
 
-    /// Goes round the count and the labels, and writes again those that are lost, until it is dropped.
+    /// Goes round the count, the labels and the parts, and writes again those that are lost, until it is dropped.
     pub(super) async fn keep_checking(&self) {
         loop {
             sleep(self.ledger.timing().slot()).await;
@@ -230,7 +236,39 @@ impl Mirror {
                 if is_lost {
                     Box::pin(self.relabel(number)).await;
                 }
+                if let Some(cell) = self.cell_at(number) {
+                    Box::pin(self.check_parts(&cell)).await;
+                }
                 sleep(CHECK_PAUSE).await;
+            }
+        }
+    }
+
+    /// Writes the parts of `cell` that are empty again, from its file.
+    async fn check_parts(&self, cell: &Cell) {
+        let is_in_use = || self.state.lock().cells.contains_key(&cell.file);
+        // A cell that is being filled is left for the next round.
+        let Some(length) =
+            cell.progress.try_lock().ok().filter(|it| it.is_done).map(|it| it.length)
+        else {
+            return;
+        };
+        for part in 0..length.div_ceil(PART_BYTES) {
+            // Most puts end within a few slots, and their bytes should not all be read again.
+            sleep(CHECK_PAUSE).await;
+            if !is_in_use() {
+                return;
+            }
+            if self.queue().part(cell.number, part).await.is_ok_and(|bytes| bytes.is_empty()) {
+                let file = cell.file.clone();
+                let bytes = self.ledger.notebook.work_aside(move |files| files.load(&file)).await;
+                let Some(bytes) = bytes.ok().filter(|bytes| bytes.len() == length) else { return };
+                let bytes = bytes.chunks(PART_BYTES).nth(part).expect("it has so many");
+                let mut progress = cell.progress.lock().await;
+                if is_in_use() && self.ledger.check_identity().await.is_ok() {
+                    let written = self.queue().put_part(cell.number, part, bytes).await;
+                    progress.unanswered += usize::from(written != Ok(true));
+                }
             }
         }
     }
@@ -254,7 +292,7 @@ impl Mirror {
         if is_in_use && progress.is_done {
             let label = Label { file: cell.file.clone(), length: progress.length };
             let written = self.queue().put_label(number, Some(&label)).await;
-            progress.unanswered += usize::from(written.is_err());
+            progress.unanswered += usize::from(written != Ok(true));
         }
     }
 }

@@ -263,6 +263,8 @@ struct Shelf {
     listing_time: Mutex<Duration>,
     /// The length of the longest object that there is room for, if it is nearly full.
     room: Mutex<Option<usize>>,
+    /// Whether it says that each write has taken more than one try.
+    repeats_writes: Mutex<bool>,
     /// The `data_dir` of the gateways on this store. By default each starts with an empty one.
     notebook: Notebook,
     /// The sources of the next gateway that starts on this store.
@@ -288,6 +290,7 @@ impl Shelf {
             marked,
             listing_time,
             room: Mutex::default(),
+            repeats_writes: Mutex::default(),
             notebook,
             sources: Mutex::default(),
         })
@@ -326,6 +329,10 @@ impl Store for Shelf {
         let is_written = self.disk.put(name, content, may_replace).await?;
         self.unreadable.lock().unwrap().retain(|it| !is_written || it != name);
         Ok(is_written)
+    }
+
+    async fn replace(&self, name: &str, content: Bytes) -> Result<bool, Failure> {
+        self.put(name, content, true).await.map(|_| !*self.repeats_writes.lock().unwrap())
     }
 
     fn list(&self, folder: &str) -> BoxStream<'static, Result<String, Failure>> {

@@ -1,11 +1,13 @@
 //! Reading, writing and listing an archive's objects, whatever they hold. Each ends with its checksum.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use futures_util::future::OptionFuture;
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use larkspur_http::Party;
 use larkspur_objects::lane::allowance;
-use larkspur_objects::store::{Failure, REQUEST_TIMEOUT, explain};
+use larkspur_objects::store::{Failure, REQUEST_TIMEOUT, Store, explain};
 use larkspur_wire::{Cursor, Malformed};
 use tokio::time::timeout;
 
@@ -104,9 +106,35 @@ impl Archive {
     }
 
     pub(super) async fn put(&self, name: &str, content: &[u8], may_replace: bool) -> Result<bool> {
-        let (path, store) = (self.path(name), self.store.clone());
+        self.send(name, content, move |store, path, object| async move {
+            store.put(&path, object, may_replace).await
+        })
+        .await
+    }
+
+    /// Writes an object, and tells whether that took one try. Otherwise the write may yet happen again.
+    pub(super) async fn replace(&self, name: &str, content: &[u8]) -> Result<bool> {
+        self.send(
+            name,
+            content,
+            |store, path, object| async move { store.replace(&path, object).await },
+        )
+        .await
+    }
+
+    /// Has the store `write` an object, with its checksum, at its path.
+    async fn send<F>(
+        &self,
+        name: &str,
+        content: &[u8],
+        write: impl FnOnce(Arc<dyn Store>, String, Bytes) -> F,
+    ) -> Result<bool>
+    where
+        F: Future<Output = Result<bool, Failure>> + Send + 'static,
+    {
+        let path = self.path(name);
         let object = [content, &checksum(&path, content)].concat().into();
-        let write = async move { store.put(&path, object, may_replace).await };
+        let write = write(self.store.clone(), path, object);
         let outcome = self.writes.request(content.len(), write).await;
         self.note_room(content.len(), outcome);
         outcome.ok_or(ArchiveError::Unreachable)

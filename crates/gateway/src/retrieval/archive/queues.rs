@@ -96,9 +96,10 @@ impl Queue<'_> {
         Ok(false)
     }
 
-    pub async fn put_label(&self, cell: u64, label: Option<&Label>) -> Result<()> {
+    /// Tells whether it took one try. Otherwise the write may yet happen again.
+    pub async fn put_label(&self, cell: u64, label: Option<&Label>) -> Result<bool> {
         let text = label.map(|label| format!("{} {}", label.length, label.file));
-        self.archive.write(&self.label_name(cell), text.unwrap_or_default().as_bytes()).await
+        self.archive.replace(&self.label_name(cell), text.unwrap_or_default().as_bytes()).await
     }
 
     /// A part of the file in `cell`, which is empty if it is lost.
@@ -107,7 +108,8 @@ impl Queue<'_> {
         empty_if_lost(self.archive.insist(|| self.archive.read_sized(&name, PART_BYTES)).await)
     }
 
-    pub async fn put_part(&self, cell: u64, part: usize, bytes: &[u8]) -> Result<()> {
-        self.archive.write(&self.part_name(cell, part), bytes).await
+    /// Tells whether it took one try.
+    pub async fn put_part(&self, cell: u64, part: usize, bytes: &[u8]) -> Result<bool> {
+        self.archive.replace(&self.part_name(cell, part), bytes).await
     }
 }

@@ -331,8 +331,8 @@ async fn a_damaged_file_is_read_from_its_cell() {
     assert_in_order(&running, &line).await;
 }
 
-/// Whether a put outlasts a wipe, after the write that last emptied the object `name` has come again.
-async fn outlasts_a_late_write(name: &str) -> bool {
+/// Whether a put outlasts a wipe, some `time` after an earlier run's write that emptied the object `name` has come again.
+async fn outlasts_a_late_write(name: &str, time: Duration) -> bool {
     let (world, shelf, files) = world_and_files().await;
     let running = world.start(&shelf, USUAL);
     running.queue(&numbered(1)[0]).await;
@@ -343,7 +343,7 @@ async fn outlasts_a_late_write(name: &str) -> bool {
     let untold = world.start_untold(&shelf, USUAL);
     untold.queue(&batch()).await;
     shelf.disk.lock().objects.insert(name, emptied);
-    sleep(2 * SLOT).await;
+    sleep(time).await;
     drop(untold);
     files.restore(Default::default());
     let running = world.start(&shelf, USUAL);
@@ -353,13 +353,32 @@ async fn outlasts_a_late_write(name: &str) -> bool {
 
 #[tokio::test(start_paused = true)]
 async fn a_label_that_a_late_write_empties_is_written_again() {
-    assert!(outlasts_a_late_write("0").await);
+    assert!(outlasts_a_late_write("0", 2 * SLOT).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_part_that_a_late_write_empties_is_written_again() {
+    demand(false, outlasts_a_late_write("0-0", 2 * SLOT).await, "the put is lost");
 }
 
 #[tokio::test(start_paused = true)]
 #[ignore = "known bug puts-29: BROKEN: the put is lost"]
-async fn a_part_that_a_late_write_empties_is_written_again() {
-    demand(false, outlasts_a_late_write("0-0").await, "the put is lost");
+async fn a_late_write_of_the_last_run_loses_no_put() {
+    demand(false, outlasts_a_late_write("0", Duration::ZERO).await, "the put is lost");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cell_rests_after_a_write_that_was_repeated() {
+    for repeats in [[false, false], [true, false], [false, true]] {
+        let (world, shelf, _) = world_and_files().await;
+        let running = world.start(&shelf, USUAL);
+        *shelf.repeats_writes.lock().unwrap() = repeats[0];
+        running.queue(&numbered(1)[0]).await;
+        *shelf.repeats_writes.lock().unwrap() = repeats[1];
+        sleep(5 * SLOT).await;
+        running.queue(&batch()).await;
+        assert_eq!(shelf.has(&shelf.mirror_object("1")), repeats.contains(&true), "{repeats:?}");
+    }
 }
 
 #[tokio::test(start_paused = true)]
