@@ -173,14 +173,23 @@ impl Gateway {
             _ => 0,
         };
         self.ledger.check_identity().await?;
-        if let Some(slot) = self.copy_of(id).await? {
-            self.open_unless_archived(bill, id.digest).await?;
-            if let Ok(place) = self.read_back(slot, payload, false).await {
-                let outcome = self.published(place);
-                return Ok(Past::Repeat(self.outcomes.record(id, first_slot, &outcome).await?));
-            }
+        let Some(slot) = self.copy_of(id).await? else {
+            return Ok(Past::Before(first_slot.max(self.first_after_old_copies(id))));
+        };
+        self.open_unless_archived(bill, id.digest).await?;
+        if let Ok(place) = self.read_back(slot, payload, false).await {
+            let outcome = self.published(place);
+            return Ok(Past::Repeat(self.outcomes.record(id, first_slot, &outcome).await?));
         }
         Ok(Past::Before(first_slot))
+    }
+
+    /// The slot after those that are too old for a repeat, if a trail or a listing of `id` leads to them.
+    fn first_after_old_copies(&self, id: PutId) -> u64 {
+        let Some(old) = self.keeper.last_older_than(REPEATS_WITHIN) else { return 0 };
+        let may_have_one = self.trails.get(id).is_some_and(|trail| trail.unseen <= old)
+            || self.keeper.listing_among(id, Duration::MAX, |slot| slot <= old).is_some();
+        if may_have_one { old + 1 } else { 0 }
     }
 
     /// The recent slot that lists `id`. A payload that was never offered here need not wait for the

@@ -186,7 +186,14 @@ impl Gateway {
     async fn look_back(&self, terms: Terms<'_>, payload: &Payload) -> (Option<Trail>, Listings) {
         // Any payload may be among the last offers of earlier runs: `data_dir` may be a copy from amid them.
         let (id, unknown) = (payload.id(), self.last_offer_of_earlier_runs().await);
-        let own = if terms.ticket.is_some() { self.trails.get(id) } else { self.trails.resume(id) };
+        let own = match terms.ticket {
+            // The trail may be an earlier put's, whose copy does not count for this one.
+            Some(ticket) => self.trails.get(id).map(|trail| Trail {
+                unseen: trail.unseen.max(ticket.first_slot.unwrap_or(0)),
+                ..trail
+            }),
+            None => self.trails.resume(id),
+        };
         let unknown = unknown.filter(|last| own.is_none_or(|own| own.lapses < last.lapses));
         if let Some(last) = unknown.filter(|last| last.unseen > self.ledger.known_origin()) {
             let reached = self.state.wait_for(|snapshot| {
@@ -202,10 +209,16 @@ impl Gateway {
 
     /// The next slot that lists `payload`. For a durable put, the half hour counts from when it came.
     fn listing(&self, terms: Terms<'_>, payload: &Payload, listings: &Listings) -> Option<u64> {
-        let waited = terms.ticket.map(|ticket| (self.clock)().since(Time(ticket.serial)));
-        let age = REPEATS_WITHIN + waited.unwrap_or_default();
-        let archived = listings.archived.filter(|slot| !listings.refuted.contains(slot));
-        archived.or_else(|| self.keeper.recent_listing(payload.id(), age, &listings.refuted))
+        let (id, Listings { archived, refuted }) = (payload.id(), listings);
+        let since_it_came = || {
+            let (came, first) = (terms.ticket?.time()?, terms.ticket?.first_slot?);
+            let age = REPEATS_WITHIN + (self.clock)().since(came);
+            self.keeper.listing_among(id, age, |slot| slot >= first && !refuted.contains(&slot))
+        };
+        let archived = archived.filter(|slot| !refuted.contains(slot));
+        archived
+            .or_else(since_it_came)
+            .or_else(|| self.keeper.recent_listing(id, REPEATS_WITHIN, refuted))
     }
 
     /// Confirms `payload` from a recent blob, if one has it. That goes by the ledger, and so works after

@@ -11,7 +11,6 @@ use std::time::Duration;
 use larkspur_rollup::bundle::{Digest, Payload};
 use larkspur_rollup::commitment::Place;
 use larkspur_rollup::namespace::PutId;
-use larkspur_wire::Time;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::gateway::Gateway;
@@ -19,6 +18,7 @@ use crate::outbox::Stage;
 use crate::quota::Bill;
 use crate::refusal::PutRefusal;
 use crate::retrieval::archive::ArchiveError;
+use crate::ticket::Ticket;
 
 /// How old a blob may be, for a put of a payload that it holds to be confirmed from it. Gateways on
 /// other archives then have the other half of its hour to get that payload.
@@ -123,9 +123,10 @@ impl Gateway {
         unreadable.retain(|_, since| is_sound && since.elapsed() < 2 * REPEATS_WITHIN);
     }
 
-    /// Waits for the ledger to show every slot since `time`, if that is longer ago than
+    /// Waits for the ledger to show every slot since `ticket` came, if that is longer ago than
     /// [`Self::find_copy`] waits for. A durable put whose trail is lost may be in any of them.
-    pub(crate) async fn see_back_to(&self, time: Time) {
+    pub(crate) async fn see_back_to(&self, ticket: &Ticket) {
+        let Some(time) = ticket.time() else { return };
         let age = || (self.clock)().since(time);
         if age() < REPEATS_WITHIN {
             return;

@@ -1,6 +1,7 @@
 //! What is known of a durable put besides its bytes. It is all in the name of their file.
 
 use larkspur_rollup::namespace::PutId;
+use larkspur_wire::Time;
 
 use crate::admission::ClientId;
 
@@ -19,12 +20,17 @@ pub(crate) struct Ticket {
     pub serial: u64,
     pub client: ClientId,
     pub id: PutId,
-    /// An outcome in an earlier slot than this is of an earlier put of the same bytes. The files of
-    /// older versions have none, and name their clients in another way.
+    /// An outcome or a copy in an earlier slot than this is of an earlier put of the same bytes. The
+    /// files of older versions have none, and name their clients in another way.
     pub first_slot: Option<u64>,
 }
 
 impl Ticket {
+    /// When its put came, unless an older version has queued it.
+    pub fn time(&self) -> Option<Time> {
+        (self.serial >= SERIAL_MIN).then_some(Time(self.serial))
+    }
+
     pub fn file(&self, folder: &str) -> String {
         let first_slot = self
             .first_slot

@@ -15,7 +15,7 @@ use tokio::time::{sleep, timeout};
 use super::TIMEOUT;
 use crate::refusal::PutRefusal;
 use crate::retrieval::archive::ArchiveError;
-use crate::retrieval::archive::outcomes::Outcome;
+use crate::retrieval::archive::outcomes::{Outcome, repeated_slot};
 use crate::retrieval::keeper::Keeper;
 use crate::retrieval::ledger::Ledger;
 use crate::ticket::Ticket;
@@ -256,9 +256,20 @@ impl Outcomes {
 
     /// Writes the `noted` outcome unless the archive has it or a later one, and tells whether it did.
     async fn repair(&self, id: PutId, noted: &Outcome) -> Result<bool, PutRefusal> {
-        let first_slot = if let Outcome::Published(place, _) = noted { place.slot } else { 0 };
+        let first_slot = match noted {
+            Outcome::Published(place, _) => place.slot,
+            Outcome::Failed(cause) => repeated_slot(cause).map_or(0, |slot| slot + 1),
+        };
+        let has_failure = async || {
+            self.ledger
+                .archive
+                .failure_after(id, first_slot - 1)
+                .await
+                .is_ok_and(|cause| cause.is_some())
+        };
         match (self.stored(id).await?, noted) {
             (Some(Outcome::Published(place, _)), _) if place.slot >= first_slot => Ok(false),
+            (Some(Outcome::Published(..)), Outcome::Failed(_)) if has_failure().await => Ok(false),
             (Some(Outcome::Failed(_)), Outcome::Failed(_)) => Ok(false),
             _ => {
                 self.ledger.archive.put_outcome(id, first_slot, noted).await?;

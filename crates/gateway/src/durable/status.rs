@@ -53,6 +53,11 @@ impl Gateway {
             outcome = self.outcome(id).await?;
         }
         if let Some(Outcome::Published(place, _)) = &outcome
+            && let Some(cause) = self.ledger.archive.failure_after(id, place.slot).await?
+        {
+            return Ok(Some(PutStatus::Failed(cause)));
+        }
+        if let Some(Outcome::Published(place, _)) = &outcome
             && self.keeper.refutes(place).await?
         {
             self.ledger.check_identity().await?;

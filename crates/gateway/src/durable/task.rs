@@ -8,7 +8,6 @@ use larkspur_builder::hash_payload;
 use larkspur_http::Party;
 use larkspur_http::ration::Claim;
 use larkspur_rollup::bundle::{ENTRY_BYTES, Payload};
-use larkspur_wire::Time;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -19,6 +18,7 @@ use crate::outbox::Stage;
 use crate::publish::{MISFITS_MAX, Terms};
 use crate::quota::Bill;
 use crate::refusal::PutRefusal;
+use crate::repeats::REPEATS_WITHIN;
 use crate::retrieval::archive::outcomes::Outcome;
 use crate::ticket::{PAYLOADS, SHARES, Ticket};
 
@@ -200,7 +200,7 @@ impl Gateway {
                 self.copy_to_archive(&ticket, &payload).await;
                 self.outbox.lock().advance(ticket.id, Stage::Queued);
                 if self.trails.get(ticket.id).is_none() {
-                    self.see_back_to(Time(ticket.serial)).await;
+                    self.see_back_to(&ticket).await;
                 }
                 self.pursue(&ticket, &payload).await
             }
@@ -216,7 +216,9 @@ impl Gateway {
     async fn earlier_end(&self, ticket: &Ticket) -> Result<Option<Outcome>, PutRefusal> {
         let outcome = self.outcome(ticket.id).await;
         if let Ok(Some(Outcome::Published(place, start))) = &outcome
-            && place.slot >= self.first_slot(ticket)
+            && self
+                .first_slot(ticket)
+                .map_or((self.clock)().since(*start) < REPEATS_WITHIN, |first| place.slot >= first)
         {
             return Ok(Some(Outcome::Published(place.clone(), *start)));
         }
@@ -227,8 +229,9 @@ impl Gateway {
     }
 
     /// The first slot in which an outcome is that of `ticket`. For an older version's, its trail tells.
-    fn first_slot(&self, ticket: &Ticket) -> u64 {
-        ticket.first_slot.or_else(|| Some(self.trails.get(ticket.id)?.unseen)).unwrap_or(0)
+    /// With no trail that one was never offered, so only a recent outcome counts, as for any repeat.
+    fn first_slot(&self, ticket: &Ticket) -> Option<u64> {
+        ticket.first_slot.or_else(|| Some(self.trails.get(ticket.id)?.unseen))
     }
 
     async fn load(&self, ticket: Ticket) -> Option<Payload> {
@@ -251,7 +254,7 @@ impl Gateway {
     async fn look_for(&self, ticket: &Ticket, payload: &Payload) -> Outcome {
         let publisher = self.outbox.lock().begin(ticket.id);
         let _turn = publisher.lock().await;
-        self.see_back_to(Time(ticket.serial)).await;
+        self.see_back_to(ticket).await;
         let terms = self.terms_of(ticket, Instant::now());
         match timeout(FINALITY_MAX, self.outlast_offers(terms, payload)).await {
             Ok(Some(place)) => self.published(place),
@@ -325,7 +328,8 @@ impl Gateway {
     /// Records the `outcome` of a put, however long that takes, and ends the put. Gives the files that it had.
     async fn conclude(&self, ticket: Ticket, outcome: &Outcome) -> Vec<String> {
         self.mirror.note_end(&ticket).await;
-        let (id, first_slot) = (ticket.id, self.first_slot(&ticket));
+        let slot = if let Outcome::Published(place, _) = outcome { place.slot } else { 0 };
+        let (id, first_slot) = (ticket.id, self.first_slot(&ticket).unwrap_or(slot));
         let record = || async {
             // This comes first, so that no run offers a put whose failure anybody has been told.
             if let Outcome::Failed(cause) = outcome {

@@ -14,6 +14,7 @@ mod put_backups;
 mod put_charges;
 mod put_lines;
 mod put_mirror;
+mod put_old_repeats;
 mod put_repeats;
 mod puts;
 mod readiness;

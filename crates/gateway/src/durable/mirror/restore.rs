@@ -70,7 +70,7 @@ impl Mirror {
             let lengths = BTreeMap::from_iter(labels.values().map(|it| (&it.file, it.length)));
             doubtful.extend(known.iter().filter_map(|file| {
                 // The tickets of older versions have no time.
-                let ticket = ticket_in(PAYLOADS, file).filter(|it| it.first_slot.is_some())?;
+                let ticket = ticket_in(PAYLOADS, file).filter(|it| it.time().is_some())?;
                 is_overdue(&ticket, lengths.get(file).copied().unwrap_or(0)).then_some(ticket)
             }));
         }

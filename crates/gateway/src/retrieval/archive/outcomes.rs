@@ -3,7 +3,7 @@
 //! | Object | Content |
 //! |---|---|
 //! | `puts/published/XX/PUT` | the start of the slot that has the durable put, and its commitment |
-//! | `puts/failed/XX/PUT` | why a durable put of that payload was last given up |
+//! | `puts/failed/XX/PUT` | why a durable put of that payload was last given up, and which published one it repeated |
 //! | `puts/dropped/XX/PUT+SERIAL` | the same, for the one put whose ticket had that number |
 //! | `puts/retried/XX/PUT+SERIAL` | nothing; the put with that ticket came after a failure of its payload |
 //! | `puts/offered/KEY` | the last slot for which the gateway with that key has made an offer |
@@ -16,6 +16,15 @@ use larkspur_wire::{Cursor, Malformed, PublicKey, Time};
 
 use super::{Archive, ArchiveError, Receipt, Result};
 use crate::trails::Trail;
+
+/// Ends the cause of a failure that came after a success, before the slot of that. Without it, a
+/// payload that has both outcomes is published.
+const REPEATED: &str = "; it repeated a put of slot ";
+
+/// The slot of the published put that came before the one which failed for this `cause`.
+pub(crate) fn repeated_slot(cause: &str) -> Option<u64> {
+    cause.rsplit_once(REPEATED)?.1.parse().ok()
+}
 
 /// How a durable put has ended.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -85,9 +94,26 @@ impl Archive {
             Ok(Outcome::Published(place, start)) if place.slot >= first_slot => {
                 Ok(Outcome::Published(place, start))
             }
+            Ok(Outcome::Published(place, _)) if let Outcome::Failed(cause) = outcome => {
+                let cause = match repeated_slot(cause) {
+                    Some(_) => cause.clone(),
+                    None => format!("{cause}{REPEATED}{}", place.slot),
+                };
+                self.write(&name(kind, id), cause.as_bytes()).await.map(|()| Outcome::Failed(cause))
+            }
             Err(error @ ArchiveError::Unreachable) => Err(error),
             _ => self.write(&name(kind, id), &content).await.map(|()| outcome.clone()),
         }
+    }
+
+    /// Why a put was given up that repeated the one of `id` which is published in `slot`.
+    pub(crate) async fn failure_after(&self, id: PutId, slot: u64) -> Result<Option<String>> {
+        let name = name("failed", id);
+        let cause = match self.insist(|| self.read(&name)).await {
+            Err(ArchiveError::Missing) => return Ok(None),
+            cause => String::from_utf8_lossy(&cause?).into_owned(),
+        };
+        Ok((repeated_slot(&cause) >= Some(slot)).then_some(cause))
     }
 
     /// Every durable put that has been published, in any order.

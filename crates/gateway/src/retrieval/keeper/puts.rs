@@ -29,9 +29,28 @@ impl Keeper {
         age: Duration,
         refuted: &BTreeSet<u64>,
     ) -> Option<u64> {
+        self.listing_among(id, age, |slot| !refuted.contains(&slot))
+    }
+
+    /// The same among the slots that `count`.
+    pub(crate) fn listing_among(
+        &self,
+        id: PutId,
+        age: Duration,
+        count: impl Fn(u64) -> bool,
+    ) -> Option<u64> {
         self.find_recent(age, |record| {
-            Some(record.place_of_put(id)?.slot).filter(|slot| !refuted.contains(slot))
+            Some(record.place_of_put(id)?.slot).filter(|slot| count(*slot))
         })
+    }
+
+    /// The last slot that is known to be too old for [`Self::recent_listing`] with this `age`.
+    pub(crate) fn last_older_than(&self, age: Duration) -> Option<u64> {
+        let old = self.head().and_then(|(_, latest, _)| {
+            let recent = &self.ledger.catalogue.borrow().recent;
+            Some(recent.values().rfind(|record| latest.since(record.start) >= age)?.slot())
+        });
+        old.max(self.ledger.expired())
     }
 
     /// The first and last slot of each run up to `last` that [`Self::recent_listing`] cannot search.

@@ -8,14 +8,14 @@ use crate::notebook::Files;
 use crate::retrieval::archive::outcomes::Outcome;
 
 /// A chain that the test drives, and a gateway's two folders.
-struct Site {
-    world: World,
-    shelf: Arc<Shelf>,
+pub(super) struct Site {
+    pub world: World,
+    pub shelf: Arc<Shelf>,
     files: Arc<Memory>,
 }
 
 impl Site {
-    fn new() -> Self {
+    pub fn new() -> Self {
         let world =
             World { chain: Chain::new(None), extras: Arc::default(), _task: JoinSet::new() };
         let files = Arc::new(Memory::default());
@@ -23,7 +23,7 @@ impl Site {
     }
 
     /// Lets so many `slots` pass. If they are `busy`, the chain has data of its own in each blob.
-    async fn pass(&self, slots: u8, is_accepted: bool, is_busy: bool) {
+    pub async fn pass(&self, slots: u8, is_accepted: bool, is_busy: bool) {
         let chain = &self.world.chain;
         for slot in 0..slots {
             chain.announce(0);
