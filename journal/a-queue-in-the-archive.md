@@ -17,7 +17,7 @@ A start copies back the files that `data_dir` lacks, and then goes on as from an
 | A wiped gateway is first started with a wrong key or archive | `ended` is a range, and not a bound, so it does not hide the older cells. |
 | A write that got no answer takes effect later | The put is not taken back, and the write is repeated. Its cell then rests for an hour before another put gets it. |
 | The volume is not mounted | The archive's identity is checked after each copy and each read. |
-| The archive loses an object | A round writes the count and the cells' names again. Bytes are not checked: if those and `data_dir` are both lost, the put is `failed`. |
+| The archive loses an object | A round writes the count, the cells' names and their bytes again. If bytes and `data_dir` are both lost before that, the put is `failed`. |
 | An upgrade, a new key or a restored archive leaves a file with no cell | It is copied at the start, before a repeat of it is acknowledged. |
 
 ## Options that lost
@@ -33,8 +33,8 @@ A start copies back the files that `data_dir` lacks, and then goes on as from an
 ## What it does not cover
 
 - The key is lost with `data_dir`, or the archive goes back to before the put as well.
-- The archive is restored and `data_dir` is lost. Puts that were queued in the backup and are under 55 minutes old are then offered, even if they had failed since, because nothing that is left says so ([puts-31](bugs/puts-31.md)). Older ones fail ([puts-24](bugs/puts-24.md)).
-- The archive is mounted late ([puts-28](bugs/puts-28.md)), the S3 client's retries hide a late write ([puts-29](bugs/puts-29.md)), or a cell stays unreadable ([puts-32](bugs/puts-32.md)).
+- A put that is old enough to have failed, since the archive may be a backup. It is looked for, and not offered ([puts-31](bugs/puts-31.md), [puts-24](bugs/puts-24.md)).
+- A write from before a restart takes effect late ([puts-29](bugs/puts-29.md)).
 - Two gateways have one key, against the manual. One that starts also offers the other's queue, and they overwrite each other's cells.
 
 ## Cost

@@ -4,10 +4,14 @@
 
 **Cause.** The mirror is read once in a run, but a run can adopt another archive.
 
-**Done.** No cell is written to an archive that is known to be foreign. `/health` and the manual say to stop the gateway first, and the start then reads the queue.
+**Fix.** A run that has used one archive does not adopt another in which its key has a cell in use. It confirms and denies nothing until it is restarted, which is what `/health` and the manual ask for. The start then reads the queue. No cell is written to an archive that is known to be foreign, and a repeated try checks the identity first.
 
-**Open.** An archive that is adopted while the gateway runs is not read, and a put between the mount and the next check of the identity can overwrite a cell. A fix must merge two queues and read the last offer again. It has not been tried, for lack of time.
+**Not built.** Merging the two queues in a run. The ledger and the last offer would still be those of the stand-in, so the recovered puts could not safely be offered.
 
-**Test.** `no_cell_of_a_foreign_archive_is_overwritten`. `a_queue_is_read_from_an_archive_that_is_mounted_late` is expected to fail.
+**Not covered.** A mount in the moment between a put's check of the identity and its first write (by reading).
+
+**Test.** `no_cell_of_a_foreign_archive_is_overwritten` and `a_queue_is_read_from_an_archive_that_is_mounted_late`. The second had demanded a status without a restart. It now demands no 404, and the whole line in order after a new put and a restart.
+
+**Cost.** Removing the note is not enough for such an archive.
 
 **Found by.** A tester, on real processes.

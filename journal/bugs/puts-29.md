@@ -4,10 +4,12 @@
 
 **Cause.** The S3 client repeats a failed write by itself. The mirror sees no error, so the cell does not rest.
 
-**Done.** The round of checks writes a blank label again if its cell is in use.
+**Done.** The store tells whether a write of a cell took more than one try, and that cell rests for an hour. The round of checks writes a blank label or an empty part again if its cell is in use.
 
-**Open.** The put is still lost if `data_dir` goes before that round, or if the late write empties a part, since no round reads those. A fix needs the store to report its retries, and rests that outlast a restart.
+**Open.** A restart forgets which cells rest. The put is then lost if the late write hits its cell, and `data_dir` goes before the next round. Resting every cell after each start would make the mirror grow with each restart, and a note of the rests would not cover a write that a kill has cut short.
 
-**Test.** `a_label_that_a_late_write_empties_is_written_again`. `a_part_that_a_late_write_empties_is_written_again` is expected to fail.
+**Test.** `a_write_tells_that_it_was_repeated`, `a_cell_rests_after_a_write_that_was_repeated`, `a_label_that_a_late_write_empties_is_written_again` and `a_part_that_a_late_write_empties_is_written_again`. `a_late_write_of_the_last_run_loses_no_put` is expected to fail.
+
+**Cost.** The round reads up to 512 KiB a second. A store that often fails a first try has more cells.
 
 **Found by.** A tester, on real processes.

@@ -2,10 +2,14 @@
 
 **Showed.** Three puts were queued in a backup, and then failed. The backup was restored at once without `data_dir`, and they were published behind a later put (real).
 
-**Cause.** The failure was only in the archive and in `data_dir`, and both have lost it.
+**Cause.** The failure was only in the archive and in `data_dir`, and both have lost it. What is left is exactly what a wipe leaves.
 
-**Open.** What is left is exactly what a wipe leaves, after which the put must be offered. Failing both would undo the mirror. [puts-24](puts-24.md) limits this to puts of the last 55 minutes.
+**Fix.** A put cannot fail before ten times `patience_s` have passed, or eight slots if it is over half a blob. One that is younger at the start is offered. An older one is *doubtful*, if only the archive has it or if `data_dir` is a copy. It is only looked for in the ledger, and ends as `published`, or as `failed` with "it may have been published". Its status waits for that.
 
-**Test.** `a_fresh_backup_revives_no_failed_put` is expected to fail.
+**Open.** Snapshots of both folders look like a long stop, as in [archive-26](archive-26.md), and after that the queue must go on. So does a copy of both whose gateway is restarted again before its doubtful puts have ended (by reading).
+
+**Test.** `a_fresh_backup_revives_no_failed_put`, `no_restore_revives_a_put_that_ran_out_of_time`, `a_backup_revives_no_put_that_never_fitted` and `an_original_data_dir_keeps_its_queue_over_a_long_stop`. `snapshots_of_both_folders_revive_no_failed_put` is expected to fail.
+
+**Cost.** A gateway that has lost or moved `data_dir` fails the unpublished puts that are over 640 s old at its start, by default. Before, the limit was 55 minutes after a loss, and there was none after a move.
 
 **Found by.** A tester, on real processes.

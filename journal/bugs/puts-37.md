@@ -4,8 +4,10 @@
 
 **Cause.** The start takes a mirrored put for ended if its ticket is in the range `ended` and it has an outcome ([puts-34](puts-34.md)). A repeat has the outcome of its first try.
 
-**Open.** No fix has been tried. `Outcomes::may_have` could count a failure only if that is newer than the ticket, as the check for [puts-25](puts-25.md) does.
+**Fix.** A failure does not count if `puts/retried/` has the ticket, and a success does not if it is before the ticket's first slot. Alone, that would revive a repeat which has failed too, once the archive is restored. [puts-31](puts-31.md) rules that out by its age.
 
-**Test.** `a_slow_copy_of_a_live_folder_hides_no_retry` is marked.
+**Test.** `a_slow_copy_of_a_live_folder_hides_no_retry`, `a_slow_copy_of_a_live_folder_hides_no_repeat_of_a_published_put` and `no_restore_revives_a_put_that_ran_out_of_time`.
+
+**Cost.** Up to three more reads at a start, for each such put.
 
 **Found by.** A tester.

@@ -4,7 +4,7 @@ use super::notes::world_and_files;
 use super::put_lines::assert_in_order;
 use super::*;
 use crate::PutStatus;
-use crate::notebook::Files;
+use crate::notebook::{Files, WayBack};
 use crate::retrieval::archive::outcomes::Outcome;
 
 /// A chain that the test drives, and a gateway's two folders.
@@ -41,32 +41,44 @@ impl Site {
     async fn assert_stays_failed(&self, payload: &Payload) {
         let running = self.world.start(&self.shelf, USUAL);
         self.pass(6, true, false).await;
-        assert!(!self.world.chain.truth().published.contains_key(&payload.digest), "it is revived");
+        let is_published = self.world.chain.truth().published.contains_key(&payload.digest);
+        demand(false, !is_published, "it is revived");
         assert!(matches!(running.status(payload).await, Some(PutStatus::Failed(_))));
     }
 }
 
+/// Has a put fail, and then has the archive go back to when it was queued, and `data_dir` too if there is a way to `go_back`.
+async fn restore_after_a_failure(go_back: Option<WayBack>, is_a_retry: bool) {
+    let site = Site::new();
+    let running = site.world.start(&site.shelf, USUAL);
+    site.pass(2, false, false).await;
+    if is_a_retry {
+        let failure = Outcome::Failed("too late".into());
+        running.gateway.ledger.archive.put_outcome(batch().id(), 0, &failure).await.unwrap();
+    }
+    running.queue(&batch()).await;
+    let backup = (site.shelf.disk.lock().objects.clone(), site.files.copy());
+    site.pass(64, false, false).await;
+    assert!(matches!(running.status(&batch()).await, Some(PutStatus::Failed(_))), "set-up");
+    drop(running);
+    site.shelf.disk.lock().objects = backup.0;
+    if let Some(go_back) = go_back {
+        go_back(&site.files, backup.1);
+    }
+    site.assert_stays_failed(&batch()).await;
+}
+
 #[tokio::test(start_paused = true)]
 async fn no_restore_revives_a_put_that_ran_out_of_time() {
-    for (keeps_data_dir, is_a_retry) in [(false, false), (false, true), (true, true)] {
-        let site = Site::new();
-        let running = site.world.start(&site.shelf, USUAL);
-        site.pass(2, false, false).await;
-        if is_a_retry {
-            let failure = Outcome::Failed("too late".into());
-            running.gateway.ledger.archive.put_outcome(batch().id(), 0, &failure).await.unwrap();
-        }
-        running.queue(&batch()).await;
-        let backup = (site.shelf.disk.lock().objects.clone(), site.files.copy());
-        site.pass(64, false, false).await;
-        assert!(matches!(running.status(&batch()).await, Some(PutStatus::Failed(_))), "set-up");
-        drop(running);
-        site.shelf.disk.lock().objects = backup.0;
-        if !keeps_data_dir {
-            site.files.restore(backup.1);
-        }
-        site.assert_stays_failed(&batch()).await;
-    }
+    restore_after_a_failure(Some(Memory::restore), false).await;
+    restore_after_a_failure(Some(Memory::restore), true).await;
+    restore_after_a_failure(None, true).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "known bug puts-31: BROKEN: it is revived"]
+async fn snapshots_of_both_folders_revive_no_failed_put() {
+    restore_after_a_failure(Some(Memory::roll_back), false).await;
 }
 
 #[tokio::test(start_paused = true)]
