@@ -7,6 +7,7 @@
 
 mod lost_notes;
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use larkspur_builder::offer_stands;
@@ -26,6 +27,8 @@ pub(crate) struct LastOffer {
     of_earlier_runs: OnceCell<Option<Trail>>,
     /// When the one that this run has written lapses.
     written: Mutex<Time>,
+    /// Whether the notes are known to be those that the last run left. A copy may lack some trails of its last slot.
+    are_notes_original: AtomicBool,
 }
 
 fn trail_of(info: &SlotInfo) -> Trail {
@@ -72,7 +75,11 @@ impl Gateway {
 
     /// Whether offers whose trails are lost may have published a payload, and the ledger does not show it yet.
     pub(crate) fn has_unseen_offers(&self) -> bool {
-        self.unknown_offers_lapse().is_some_and(|lapses| {
+        let lapses = match self.last_offer.are_notes_original.load(Ordering::Relaxed) {
+            true => self.unknown_offers_lapse(),
+            false => self.earlier_offers_lapse(),
+        };
+        lapses.is_some_and(|lapses| {
             let head = self.keeper.head();
             head.is_none_or(|(slot, start, _)| start < lapses || !self.sees_up_to(Some(slot)))
         })

@@ -10,6 +10,7 @@
 //! Invariant: a stamp is replaced only once the salvage that it calls for is noted durably.
 
 use std::io;
+use std::sync::atomic::Ordering;
 
 use larkspur_wire::Time;
 use tokio::time::sleep;
@@ -52,6 +53,8 @@ impl Gateway {
         }
         let started = (self.clock)();
         let provenance = self.ledger.notebook.insist(Provenance::of).await;
+        let is_original = matches!(provenance, Provenance::Original(_));
+        self.last_offer.are_notes_original.store(is_original, Ordering::Relaxed);
         // New notes get no stamp before this, since only then can an unattended archive show.
         let joined = self.latest_start().await;
         // This machine's clock may be behind, and so may its client.

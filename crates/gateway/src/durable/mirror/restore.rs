@@ -27,8 +27,8 @@ const UNREADABLE_MAX: Duration = Duration::from_mins(5);
 /// How much of a slot's custody must be left, for a starting gateway to look for its puts there.
 const SEARCH_TIME: Duration = Duration::from_mins(5);
 /// The cause for a put that only the archive has, and whose slots can no longer be searched.
-const TOO_OLD: &str = "the gateway lost its `data_dir`, and the archive's copy is too old to offer \
-                       again; it may have been published";
+const TOO_OLD: &str = "the gateway lost its `data_dir`, and the archive's copy may be too old to \
+                       offer again; it may have been published";
 
 impl Mirror {
     /// Gives `data_dir` the files of the queue that it has lost, however long that takes. It comes

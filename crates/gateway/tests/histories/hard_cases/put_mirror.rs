@@ -7,7 +7,7 @@ use super::notes::world_and_files;
 use super::put_lines::{assert_in_order, batches, queue_all};
 use super::*;
 use crate::PutStatus;
-use crate::notebook::Files;
+use crate::notebook::{Files, WayBack};
 
 impl Shelf {
     /// The length of each object of the mirror, but for its checksum.
@@ -64,16 +64,18 @@ async fn a_wipe_at_any_moment_leaves_one_copy() {
 
 /// Has an offer of the batch outlive a `data_dir`, which goes back to a copy from `amid` that slot's
 /// offers, or is wiped. Tells whether a durable put of the batch then keeps its place in a line.
-async fn keeps_its_place_beside_a_lost_offer(amid: bool) -> bool {
+async fn keeps_its_place_beside_a_lost_offer(amid: bool, go_back: WayBack) -> bool {
     let (world, shelf, files) = world_and_files().await;
     let (running, mut copy) = (world.start(&shelf, USUAL), Default::default());
     if amid {
+        // By then the folder has its stamp.
+        sleep(SLOT).await;
         assert!(timeout(SECOND, running.put(&numbered(1)[0])).await.is_err());
         copy = files.copy();
     }
     assert!(timeout(SECOND, running.gateway.put(&client(1), &batch())).await.is_err());
     drop(running);
-    files.restore(copy);
+    go_back(&files, copy);
     let (running, line) = (world.start(&shelf, USUAL), batches(5));
     queue_all(&running, &client(0), &line).await;
     let answer = running.gateway.put_durably(&client(0), batch()).await.unwrap();
@@ -87,13 +89,22 @@ async fn keeps_its_place_beside_a_lost_offer(amid: bool) -> bool {
 
 #[tokio::test(start_paused = true)]
 async fn an_offer_from_before_a_wipe_cuts_no_line() {
-    assert!(keeps_its_place_beside_a_lost_offer(false).await);
+    assert!(keeps_its_place_beside_a_lost_offer(false, Memory::restore).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_offer_that_a_copy_has_just_missed_cuts_no_line() {
+    assert!(keeps_its_place_beside_a_lost_offer(true, Memory::restore).await);
 }
 
 #[tokio::test(start_paused = true)]
 #[ignore = "known bug puts-22: BROKEN: it has passed"]
-async fn an_offer_that_a_copy_has_just_missed_cuts_no_line() {
-    demand(false, keeps_its_place_beside_a_lost_offer(true).await, "it has passed its line");
+async fn an_offer_that_a_snapshot_has_just_missed_cuts_no_line() {
+    demand(
+        false,
+        keeps_its_place_beside_a_lost_offer(true, Memory::roll_back).await,
+        "it has passed its line",
+    );
 }
 
 #[tokio::test(start_paused = true)]
