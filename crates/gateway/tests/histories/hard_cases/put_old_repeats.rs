@@ -42,7 +42,7 @@ async fn a_repeat_that_the_last_release_has_queued_is_published() {
         let running = world.start(&shelf, USUAL);
         match is_durable {
             true => running.queue(&batch()).await,
-            false => drop(running.put(&batch()).await),
+            false => _ = running.put(&batch()).await,
         }
         sleep(minutes * 60 * SECOND).await;
         running.put(&Payload::new("takes the first one's trail away".into())).await;
