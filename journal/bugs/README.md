@@ -50,7 +50,6 @@ These are suspicions from reading, or things seen once. None has a test that fai
 - `expect.available_unsteady` has a limit for each slot, and none over all slots. The swarm never expects "available".
 - `larkspur get` and `put` give up after 180 s, though a gateway may wait longer on a chain that decides late.
 - Repeated requests for a blob that comes only in part may make later slots "unconfirmed" beside `confirm = "always"` ([custody-49](custody-49.md)).
-- `confirm = "always"` seems to skip a slot that had begun before a restart.
 - A tester's 256 processes gave no `handover` event in six minutes, on overloaded cores, though the blob was handed on. The event has been seen only in virtual time.
 - The ground `silence` has not been tried with a stock kernel's small socket buffers.
 - A handshake that is sent blind, with a valid record, costs a signature check that discovery's meter may not count.
