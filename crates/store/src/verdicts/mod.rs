@@ -13,7 +13,8 @@
 //!
 //! An "available" counts only if it is durable by the deadline, which is known only after its sync. So it
 //! is first synced as a *provisional* record. The clock is then read, and a final record follows, which
-//! says "available" or `late`. It says `late` also if its own sync cannot be expected in time. Only a final record is ever given out, and none is altered or taken back.
+//! says "available" or `late`. It says `late` also if its own sync cannot be expected in time, and is the only
+//! record if that is known beforehand. Only a final record is ever given out, and none is altered or taken back.
 //! A crash or a backup between the two leaves a slot that has no verdict, and can get no other.
 //!
 //! While the node runs, the file is compared with the copy in memory once a slot, and is written
@@ -24,6 +25,7 @@
 mod record;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use larkspur_protocol::{DiskError, DiskReply, DiskRequest, DueVerdict, LogEnd, Tenure};
 use larkspur_wire::{Evidence, Reason, SyncedVerdict, Time, Timing, Verdict};
@@ -55,6 +57,8 @@ pub struct VerdictLog {
     identity: Option<u64>,
     sealer: Sealer,
     probe: Probe,
+    /// How long the probe's last two syncs took, the older first.
+    timed: [Duration; 2],
     /// How many verdicts outlive a trim.
     kept: usize,
     _lock: Arc<Lock>,
@@ -74,6 +78,7 @@ impl VerdictLog {
             identity: None,
             sealer,
             probe,
+            timed: Default::default(),
             kept: 0,
             _lock: lock,
         };
@@ -154,7 +159,8 @@ impl VerdictLog {
                 let synced = record.synced().or_else(|| {
                     // The original of a copy may have made the same record `late`.
                     let is_original = self.renewal.is_some() && self.newest() == Some(slot);
-                    (is_original && clock() <= deadline).then(|| self.finalize(false).ok())?
+                    let has_time = clock() + self.timed[1] <= deadline;
+                    (is_original && has_time).then(|| self.finalize(false).ok())?
                 });
                 synced.map(DiskReply::VerdictRecalled)
             }
@@ -166,6 +172,7 @@ impl VerdictLog {
                 let began = clock();
                 self.probe.sync(&*self.folder).ok()?;
                 let (newest, sync) = (self.newest(), clock().since(began));
+                self.timed = [self.timed[1], sync];
                 Some(DiskReply::VerdictPrepared { newest, sync })
             }
             DiskRequest::RenewTenure { first_slot, at } => {
@@ -217,8 +224,9 @@ impl VerdictLog {
         if let Some(earlier) = self.make_way_for(slot)? {
             return Ok(earlier);
         }
-        let began = clock();
-        if verdict.is_available() && began > deadline {
+        // A `late` needs only one sync if it is foreseen. That costs a vote, so it takes two slow probes in a row.
+        let (began, sync) = (clock(), self.timed[0].min(self.timed[1]));
+        if verdict.is_available() && began + 2 * sync + sync / 8 > deadline {
             verdict.reason = Reason::Late;
         }
         let (randomness, is_provisional) =

@@ -8,7 +8,7 @@ use larkspur_store::{FakeFolder, Folder, RealFolder, Store};
 use larkspur_wire::{Time, Verdict};
 
 use crate::open;
-use crate::verdicts::{AMPLE, all, boundaries, no, record, record_by, yes};
+use crate::verdicts::{AMPLE, all, boundaries, no, record, record_by, time_a_sync, yes};
 
 #[test]
 fn only_the_very_file_that_a_node_left_is_taken_for_the_original() {
@@ -263,6 +263,18 @@ fn only_the_original_log_finishes_an_interrupted_available_and_only_until_the_de
     assert!(!recall(&folder, 10));
     assert!(!recall(&folder.snapshot(0), 9));
     assert!(recall(&folder, 9));
+}
+
+#[test]
+fn an_interrupted_available_is_finished_only_if_its_sync_has_time() {
+    for (sync, has_time) in [(4, true), (5, false)] {
+        let mut store = open(&killed_in_the_sync_of(yes(1)));
+        time_a_sync(&mut store, sync);
+        let request =
+            DiskRequest::RecallVerdict { slot: 1, randomness: [3; 32], deadline: Time(9) };
+        store.verdicts.execute_by(request, || Time(5));
+        assert_eq!(all(&mut store), Ok(Vec::from_iter(has_time.then(|| yes(1)))));
+    }
 }
 
 #[test]

@@ -236,6 +236,41 @@ fn an_available_that_has_time_for_only_one_sync_is_late() {
     assert_eq!(record_by((&mut open(&folder), &folder), yes(1), 1), Ok(late(1)));
 }
 
+/// Has the log time a sync that takes `micros`.
+pub fn time_a_sync(store: &mut Store, micros: u64) {
+    let mut times = [0, micros].map(Time).into_iter();
+    store.verdicts.execute_by(DiskRequest::PrepareVerdict, || times.next().unwrap());
+}
+
+/// Each sync takes 1 µs.
+#[test]
+fn a_disk_that_is_known_to_have_time_for_only_one_sync_has_its_late_by_the_deadline() {
+    for (deadline, expected, syncs) in [(1, late(1), 1), (2, yes(1), 2)] {
+        let folder = FakeFolder::default();
+        let mut store = open(&folder);
+        (0..2).for_each(|_| time_a_sync(&mut store, 1));
+        let due = DueVerdict { verdict: yes(1), deadline: Time(deadline), randomness: [3; 32] };
+        let mut now = 0;
+        folder.take_syncs();
+        let mut clock = || {
+            now += folder.take_syncs();
+            Time(now as u64)
+        };
+        store.verdicts.execute_by(DiskRequest::RecordVerdict(due), &mut clock);
+        assert_eq!((clock(), all(&mut store)), (Time(syncs), Ok(vec![expected])));
+    }
+}
+
+#[test]
+fn one_slow_sync_before_it_does_not_make_an_available_late() {
+    for timed in [[1, 100], [100, 1]] {
+        let folder = FakeFolder::default();
+        let mut store = open(&folder);
+        timed.into_iter().for_each(|micros| time_a_sync(&mut store, micros));
+        assert_eq!(record_by((&mut store, &folder), yes(1), 2), Ok(yes(1)));
+    }
+}
+
 #[test]
 #[ignore = "known bug runtime-65: it is first told after the deadline"]
 fn an_available_whose_second_sync_is_slower_than_its_first_is_not_told_late() {
