@@ -17,6 +17,6 @@ A second tester showed that one such candidate, if it has just restarted, still 
 
 **Test.** `a_second_process_claims_at_the_registrars_that_it_finds_after_others_have_answered`, `a_new_process_that_has_found_few_peers_and_none_of_its_registrars_says_nothing` and `a_new_builder_waits_until_it_has_found_one_of_its_registrars`.
 
-**Cost.** A new run with such a view has no verdict for up to two slots, where it had "unavailable". A builder whose first 16 candidates all hide from it loses its turns in the two slots from its first. If half are silent, its first claim takes up to 2.7 s.
+**Cost.** A new run with such a view has no verdict for up to two slots, where it had "unavailable". A builder whose first 16 candidates all hide from it loses its turns in the two slots after its join ([runtime-67](runtime-67.md)). If half are silent, its first claim takes up to 2.7 s.
 
 **Found by.** A tester.

@@ -23,8 +23,8 @@ use rand::RngExt;
 
 use crate::endpoint::Env;
 use crate::tuning::claims::{
-    HEAD_START_IN, INSISTS_IN, NEW_FOR_SLOTS, NEW_VIEW_SHARE, REGISTRARS, RUNS_KEPT, TRIES_AWAITED,
-    TRIES_MAX, TRY_GAPS,
+    DOUBLINGS_MAX, HEAD_START_IN, INSISTS_IN, NEW_FOR_SLOTS, NEW_VIEW_SHARE, REGISTRARS, RUNS_KEPT,
+    TRIES_AWAITED, TRIES_MAX, TRY_GAPS,
 };
 use crate::tuning::slot::SLOTS_LIVE_MAX;
 
@@ -100,6 +100,8 @@ struct Asking {
     next_try: Option<Time>,
     /// [`Env::hellos_answered`] at the first try.
     heard_before: u64,
+    /// How often the number of registrars has doubled, because none of them answered.
+    doublings: u32,
     /// How often each registrar has been asked.
     asked: BTreeMap<Validator, u32>,
     answered: BTreeSet<Validator>,
@@ -118,11 +120,12 @@ impl Asking {
 }
 
 impl Claimant {
-    /// The claimant of a builder's process.
-    pub fn of_builder(env: &mut Env) -> Self {
+    /// The claimant of a builder's process, which has followed the chain since `joined`.
+    pub fn of_builder(env: &mut Env, joined: Time) -> Self {
         let run = env.rng.random();
         let mut claimant = Self::of_node(env, run, 0, false);
         claimant.own.is_builder = true;
+        claimant.is_new_until = joined + env.timing().slot() * NEW_FOR_SLOTS;
         claimant
     }
 
@@ -339,7 +342,11 @@ impl Round {
         if asking.tries == 0 {
             asking.heard_before = env.hellos_answered;
         }
-        for peer in registrars(env, &self.info).take(REGISTRARS) {
+        // A view keeps peers that are down, and a rival's may never have had them.
+        if asking.answered.is_empty() {
+            asking.doublings = asking.tries.min(DOUBLINGS_MAX);
+        }
+        for peer in registrars(env, &self.info).take(REGISTRARS << asking.doublings) {
             let asked = asking.asked.entry(peer).or_default();
             if asking.answered.is_empty()
                 || (*asked < TRIES_MAX && !asking.answered.contains(&peer))
@@ -404,7 +411,7 @@ fn candidates(me: Validator, info: &SlotInfo) -> impl Iterator<Item = Validator>
     validators.chain(builder).filter(move |&peer| peer != me)
 }
 
-/// The candidates that are in the view. The first [`REGISTRARS`] of them are asked.
+/// The candidates that are in the view. The first [`REGISTRARS`] of them are asked, and more if none answers.
 fn registrars(env: &Env, info: &SlotInfo) -> impl Iterator<Item = Validator> {
     candidates(env.me().validator, info).filter(|&peer| env.view().is_validated(peer))
 }

@@ -39,6 +39,8 @@ pub struct Builder {
     upcoming: VecDeque<(Arc<SlotInfo>, Custodians)>,
     publisher: Option<Publisher>,
     claimant: Option<Claimant>,
+    /// When it began to follow the chain.
+    joined: Option<Time>,
 }
 
 impl Builder {
@@ -108,8 +110,9 @@ impl Role for Builder {
         match input {
             Input::Slot(info) => self.announced(env, info),
             Input::Claim(info) => {
+                let joined = self.joined.unwrap_or(env.now());
                 self.claimant
-                    .get_or_insert_with(|| Claimant::of_builder(env))
+                    .get_or_insert_with(|| Claimant::of_builder(env, joined))
                     .begin(env, info, true);
             }
             Input::Blob { slot, bytes } => self.publish(env, slot, bytes, None),
@@ -123,6 +126,7 @@ impl Role for Builder {
             }
             // A slot announced before a restart may already have a header, so it gets no other.
             Input::Joined(slots) => {
+                self.joined.get_or_insert(env.now());
                 for info in slots {
                     if info.start > env.wall_time() {
                         self.announced(env, info);

@@ -1,10 +1,11 @@
 //! Several runs of one validator or builder, of which one at most may act in a slot.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use larkspur_protocol::{Builder, DiskReply, Endpoint, Input, LogEnd, Node, Right, Tenure};
-use larkspur_wire::{Claim, Message, NOTICE, Reason, SLOT, Time};
+use larkspur_wire::{Claim, Message, NOTICE, Reason, SLOT, Time, ValidatorSet};
 
 use crate::support::{Fixtures, Host, Population, Sent, Shared, TestNet, Who, blob, ms};
 
@@ -291,6 +292,24 @@ fn registrars_that_are_all_silent_do_not_cost_a_verdict() {
     assert_eq!(net.verdict(ME, 1).map(|verdict| verdict.reason), Some(Reason::NoHeader));
 }
 
+/// The first run still has them in its view, and the second never had.
+#[test]
+fn a_second_process_finds_the_claim_of_one_whose_registrars_are_all_down() {
+    let (mut net, _) = running();
+    let claims = net.sent.iter().filter(|sent| claim_in(sent).is_some());
+    let registrars = Vec::from_iter(claims.filter_map(|sent| net.population.at(sent.to)));
+    registrars.iter().for_each(|&who| net.stop(who));
+    let twin = add_host(&mut net);
+    let is_up = |peer| !registrars.contains(&peer);
+    let second = start_knowing(&mut net, (twin, is_up), (LogEnd::default(), 7), 0..1);
+    for slot in 1..4 {
+        net.begin(slot);
+        net.finish();
+        assert!(net.verdict(twin, slot).is_none(), "{slot}");
+    }
+    assert!(net.verdict(ME, 1).is_some() && second.lock().role().must_give_way());
+}
+
 #[test]
 fn a_registrar_cannot_feign_a_rival() {
     let (mut net, node) = running();
@@ -374,6 +393,40 @@ fn a_new_builder_does_not_go_by_one_registrar_that_has_forgotten_its_claim() {
     (0..NODES).for_each(|peer| net.give(who, Input::Peer(net.population.contacts[peer])));
     net.run_for(ms(1000));
     assert_eq!(second.lock().role().right_to(0), Right::Refused);
+}
+
+/// The right of a builder that joined so many slots before its first turn, and whose first candidates
+/// have next to no stake and have never been up.
+fn right_beside_absent_dust(slots_before: u32) -> Right {
+    let mut population = Population::new(NODES);
+    let who = population.builder;
+    let dust = Vec::from_iter((0..16).map(|step| (who + step * 2_654_435_761) % NODES));
+    let stake = |peer| if dust.contains(&peer) { 1 } else { 1_000_000 };
+    let members = (0..NODES).map(|peer| (population.identity(peer), stake(peer)));
+    population.chain.sets = vec![Arc::new(ValidatorSet::staked(0, members).unwrap())];
+    let mut net = TestNet::running_in(population);
+    dust.iter().for_each(|&peer| net.stop(peer));
+    let setup = net.population.setup(who, |peer| !dust.contains(&peer));
+    let builder = Shared::new(Endpoint::new(setup, Builder::new()));
+    net.start(who, builder.clone());
+    net.give(who, Input::Joined(Vec::new()));
+    net.run_for(SLOT * slots_before);
+    let slot = u64::from(slots_before) + 1;
+    net.announce(slot);
+    net.give(who, Input::Claim(net.population.chain.slot(slot)));
+    net.run_for(NOTICE / 2);
+    builder.lock().role().right_to(slot)
+}
+
+#[test]
+fn a_builder_that_has_long_been_joined_is_not_new_at_its_first_turn() {
+    assert_eq!(right_beside_absent_dust(2), Right::Granted);
+}
+
+#[test]
+#[ignore = "known bug runtime-67: it loses its turn"]
+fn absent_dust_costs_a_builder_no_turn_just_after_its_start() {
+    assert!(right_beside_absent_dust(0) == Right::Granted, "it loses its turn");
 }
 
 /// Each side looks to its run as the whole network does when the other side is hostile and silent.
