@@ -71,12 +71,12 @@ impl Desk {
         let roster = in_lull(&self.state, move || named.draw(chain)).await?.map(Arc::new);
         // This lock also keeps two terms from being checked at once.
         let mut void = self.void.lock();
-        let contradicts = |known: &Arc<Roster>| match known.term.number == number {
-            true => Some(known) != roster.as_ref(),
-            false => known.term.number.cmp(&number) != known.term.first_slot.cmp(&first_slot),
+        let contradicts = |known: &Term| match known.number == number {
+            true => Some(*known) != roster.as_ref().map(|roster| roster.term),
+            false => known.number.cmp(&number) != known.first_slot.cmp(&first_slot),
         };
-        if let Some(rival) = self.rosters().into_iter().find(contradicts) {
-            return Err(TermRefusal::Contradiction(rival.term.number));
+        if let Some(rival) = self.named_terms().into_iter().find(contradicts) {
+            return Err(TermRefusal::Contradiction(rival.number));
         }
         match &roster {
             Some(_) if void.contains(&number) => return Err(TermRefusal::Contradiction(number)),

@@ -319,3 +319,19 @@ async fn only_valid_shares_on_one_subject_add_up() {
     assert_eq!(desk.take_shares(&[last]).await, [Intake::Stale]);
     assert!(desk.pool.lock().is_empty());
 }
+
+#[tokio::test]
+async fn a_term_stays_final_once_it_has_expired() {
+    let (desk, old) = (desk(), TermJson { expiry_unix_s: Decimal(1), ..term(1, 5) });
+    desk.state.decide(&testing::decision(10, None, None)).unwrap();
+    desk.name_term(old.clone()).await.unwrap();
+    let named = desk.named_terms();
+    assert!(desk.rosters().is_empty() && named.len() == 1, "set-up");
+    let (mut void, other) = (old.clone(), TermJson { first_slot: Decimal(6), ..old.clone() });
+    void.validators.iter_mut().for_each(|validator| validator.signer = None);
+    for rival in [other, void, term(2, 4)] {
+        assert!(matches!(desk.name_term(rival).await, Err(TermRefusal::Contradiction(1))));
+    }
+    desk.name_term(old).await.unwrap();
+    assert_eq!(desk.named_terms(), named);
+}
