@@ -6,7 +6,7 @@
 
 **Fix.** If a trail or a listing leads to slots that are too old for a repeat, the ticket's first slot is after those. Its trail begins there, and earlier listings count only within the last half hour. The ticket is in the file's name, so that outlasts a restart.
 
-**Test.** `an_old_trail_confirms_no_new_put`.
+**Test.** `an_old_trail_confirms_no_new_put`, and `an_old_trail_leaves_no_doubt_about_a_failure` for the cause of a failure, which such a trail had made vague.
 
 **Cost.** bb811bb2 does not read the name of such a file, so a rollback hides that put.
 

@@ -8,7 +8,7 @@
 
 **Not covered.** Failures that an earlier version wrote name no slot.
 
-**Test.** `a_repeat_that_fails_is_not_reported_as_published`.
+**Test.** `a_repeat_that_fails_is_not_reported_as_published` and `a_failure_outranks_an_earlier_success_that_was_unreadable`.
 
 **Cost.** One more read for each status of a published put. It gets 503 while a failure of the same payload is damaged or unreadable.
 

@@ -21,6 +21,7 @@ use crate::refusal::PutRefusal;
 use crate::repeats::REPEATS_WITHIN;
 use crate::retrieval::archive::outcomes::Outcome;
 use crate::ticket::{PAYLOADS, SHARES, Ticket};
+use crate::trails::Trail;
 
 /// How many times a gateway's patience a durable put is offered for.
 const PATIENCES: u32 = 10;
@@ -199,7 +200,7 @@ impl Gateway {
                 let _room = self.admission.admit_as(ticket.client, payload.bytes.len());
                 self.copy_to_archive(&ticket, &payload).await;
                 self.outbox.lock().advance(ticket.id, Stage::Queued);
-                if self.trails.get(ticket.id).is_none() {
+                if self.recent_trail(&ticket).is_none() {
                     self.see_back_to(&ticket).await;
                 }
                 self.pursue(&ticket, &payload).await
@@ -232,6 +233,14 @@ impl Gateway {
     /// With no trail that one was never offered, so only a recent outcome counts, as for any repeat.
     fn first_slot(&self, ticket: &Ticket) -> Option<u64> {
         ticket.first_slot.or_else(|| Some(self.trails.get(ticket.id)?.unseen))
+    }
+
+    /// The trail of the payload of `ticket`, unless that is of offers from long before its put.
+    fn recent_trail(&self, ticket: &Ticket) -> Option<Trail> {
+        let is_recent = |trail: &Trail| {
+            ticket.time().is_none_or(|came| came.since(trail.lapses) < REPEATS_WITHIN)
+        };
+        self.trails.get(ticket.id).filter(is_recent)
     }
 
     async fn load(&self, ticket: Ticket) -> Option<Payload> {
@@ -280,7 +289,7 @@ impl Gateway {
             false => None,
         };
         let untraced = untraced.filter(|last| !self.trails.has_recalled(last.lapses));
-        let (mut cause, earlier) = (PutRefusal::Late, self.trails.get(ticket.id).or(untraced));
+        let (mut cause, earlier) = (PutRefusal::Late, self.recent_trail(ticket).or(untraced));
         let publish = Box::pin(async {
             loop {
                 match self.publish(terms, payload).await {

@@ -90,20 +90,23 @@ impl Archive {
                 Err(error) => return Err(error),
             }
         }
-        match self.outcome(id).await {
+        let repeated = match self.outcome(id).await {
             Ok(Outcome::Published(place, start)) if place.slot >= first_slot => {
-                Ok(Outcome::Published(place, start))
+                return Ok(Outcome::Published(place, start));
             }
-            Ok(Outcome::Published(place, _)) if let Outcome::Failed(cause) = outcome => {
-                let cause = match repeated_slot(cause) {
-                    Some(_) => cause.clone(),
-                    None => format!("{cause}{REPEATED}{}", place.slot),
-                };
-                self.write(&name(kind, id), cause.as_bytes()).await.map(|()| Outcome::Failed(cause))
+            Ok(Outcome::Published(place, _)) => Some(place.slot),
+            Ok(Outcome::Failed(_)) | Err(ArchiveError::Missing) => None,
+            Err(error @ ArchiveError::Unreachable) => return Err(error),
+            // An earlier success may come back.
+            Err(ArchiveError::Damaged | ArchiveError::Unreadable) => first_slot.checked_sub(1),
+        };
+        let outcome = match (outcome, repeated) {
+            (Outcome::Failed(cause), Some(slot)) if repeated_slot(cause).is_none() => {
+                Outcome::Failed(format!("{cause}{REPEATED}{slot}"))
             }
-            Err(error @ ArchiveError::Unreachable) => Err(error),
-            _ => self.write(&name(kind, id), &content).await.map(|()| outcome.clone()),
-        }
+            _ => outcome.clone(),
+        };
+        self.write(&name(kind, id), &outcome.encode(id).1).await.map(|()| outcome)
     }
 
     /// Why a put was given up that repeated the one of `id` which is published in `slot`.

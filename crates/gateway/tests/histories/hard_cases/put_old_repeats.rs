@@ -81,3 +81,32 @@ async fn a_repeat_that_fails_is_not_reported_as_published() {
     let status = running.status(&batch()).await;
     assert!(matches!(status, Some(PutStatus::Published(place)) if place.slot > 160));
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_old_trail_leaves_no_doubt_about_a_failure() {
+    let site = super::put_backups::Site::new();
+    let running = site.world.start(&site.shelf, USUAL);
+    let hang_up = async { timeout(NOTICE / 2, running.put(&batch())).await.is_err() };
+    assert!(tokio::join!(hang_up, site.pass(250, true, false)).0, "set-up");
+    assert_eq!(site.world.chain.truth().published[&batch().digest], 1, "set-up");
+    running.queue(&batch()).await;
+    site.pass(64, false, false).await;
+    assert_eq!(
+        running.status(&batch()).await,
+        Some(PutStatus::Failed(PutRefusal::Late.to_string()))
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_failure_outranks_an_earlier_success_that_was_unreadable() {
+    let (world, shelf, _) = world_and_files().await;
+    let (running, id) = (world.start(&shelf, USUAL), batch().id());
+    running.queue(&batch()).await;
+    sleep(3 * SLOT).await;
+    assert_in_order(&running, &[batch()]).await;
+    shelf.spoil_sector(&format!("puts/published/{:02x}/{id}", id.digest.0[0]));
+    let failure = crate::retrieval::archive::outcomes::Outcome::Failed("too late".into());
+    running.gateway.outcomes.record(id, 3, &failure).await.unwrap();
+    shelf.unreadable.lock().unwrap().clear();
+    assert!(matches!(running.status(&batch()).await, Some(PutStatus::Failed(_))));
+}
