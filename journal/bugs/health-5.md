@@ -11,7 +11,7 @@ A 404 and a report on the chain's progress still go by `slot_ms`.
 From 12 s to 3 s in the new order, validators answered 200 in all 556 looks, and 5 of 5 puts were confirmed. In the old order the puts were confirmed too, but validators stayed at 206 for the early announcements (real, one run each).
 
 **Cost.** On a chain that is slower than its `slot_ms`, a silent client shows that much later. After two long gaps in a row it can take a minute. A chain that slows down is called silent for part of its first two long gaps.
-Some gets of what was never published get 503 and not 404 until the chain has sped up (by reading).
+Some gets of what was never published get 503 and not 404 until the chain has sped up ([gateway-93](gateway-93.md)).
 
 **Rejected.** To let each validator set name its timing changes the protocol and every consensus client. To excuse early announcements would hide a slow clock.
 

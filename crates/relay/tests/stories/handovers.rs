@@ -217,6 +217,21 @@ fn no_outage_that_ends_well_before_the_expiry_loses_a_root() {
     }
 }
 
+/// A gateway says "not yet" of a certificate that it lacks for as long as one of its sources is down.
+#[test]
+#[ignore = "known bug settlement-40: the handover is held"]
+fn a_certificate_that_only_a_dead_source_may_have_delays_no_later_term() {
+    play(DAY_S, async |world| {
+        let slot = world.put();
+        world.state().gateway.uncertified.insert(slot);
+        world.begin_term(1, DAY_S);
+        world.begin_term(2, DAY_S);
+        world.start_relay(0);
+        pass(2 * 3600).await;
+        assert!(world.term() == 2, "the handover is held");
+    });
+}
+
 /// One account sends a root a whole term of so many `slots` late, and another is to send the handover.
 /// Five minutes later a reorganisation undoes both, and loses the root's transaction.
 fn undo_a_late_root(slots: u64) {

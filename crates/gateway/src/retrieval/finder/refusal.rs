@@ -17,7 +17,9 @@ pub enum GetRefusal {
     Busy,
     #[error("this gateway's ledger has not caught up with the chain")]
     Behind,
-    #[error("no other host has reported how far the chain has got; name some in `gateway.nodes`")]
+    #[error(
+        "no other host has reported how far the chain has got; name some in `gateway.nodes`, unless the chain's next slot is overdue"
+    )]
     Unreported,
     #[error("it may be in slot {0}, of which this gateway's ledger has no record")]
     Gap(u64),
