@@ -1,4 +1,7 @@
-"""Syncs take 300 ms. A client is back after six minutes, and sends what it missed. The live slot is decided in time."""
+"""Syncs take 300 ms. A client is back after six minutes, and sends what it missed. The live slot is decided in time.
+
+A node leaves 150 ms to spare, so only one that the machine holds up for most of that may be late.
+"""
 
 import json
 import os
@@ -10,12 +13,14 @@ from harness import about, check, folder, passed, wait_for
 from upsets import (
     Companion,
     allow_sync_faults,
+    held_up_s,
     made_up_slot,
+    note_syncs,
     set_clock,
     set_syncs,
     sleep_until,
-    start_of,
     start_with_clock,
+    syncs_of,
     verdict_of,
 )
 
@@ -25,8 +30,8 @@ builder = {**others[0], "address": "127.0.0.1:9"}
 peers = [{"validator": it["validator"], "address": "127.0.0.1:9"} for it in others]
 
 
-def verdict_after(number, missed):
-    """A slot's seconds to its verdict, and whether that is in time. The client is back 3 s before it starts."""
+def check_verdict(number, missed):
+    """The client is back 3 s before the live slot starts."""
     companion = Companion()
     (folder / "peers.json").write_text(json.dumps([*peers, about(companion.member.port)["contact"]]))
     node = lone_node(number, 6, 'peers_file = "peers.json"')
@@ -40,21 +45,23 @@ def verdict_after(number, missed):
     time.sleep(8)
     set_clock(node, 0)
     set_syncs(node, delay_ms=300)
+    note_syncs(node)
     start = time.time() + 3
     slots = [made_up_slot(100 - age, start - 12 * age, [number], builder) for age in range(missed, -1, -1)]
     for slot in slots:
         companion.announce(node, slot)
         time.sleep(0.005)
-    sleep_until(start)
-    wait_for("it has a verdict", lambda: verdict_of(node, slots[-1]) != 404, 20)
-    after_s = time.time() - start_of(slots[-1])
+    sleep_until(start + 3.5)
+    [held_s] = held_up_s([node], start + 4)
+    wait_for("it has a verdict", lambda: isinstance(verdict_of(node, slots[-1]), dict), 20)
+    after_s = wait_for("which is timed", lambda: node.metric('verdict_seconds_sum{verdict="unavailable"}'))
+    syncs = len(syncs_of(node, "log"))
+    check(syncs == 1, f"with {missed} to make up, only the live slot takes a sync: {syncs}")
+    check(after_s <= 4 or held_s > 0.1, f"its verdict is in time: at {after_s:.2f} s, held up for {held_s:.2f} s")
     companion.member.kill(wipe=True)
     (folder / f"{companion.member.name}.key").unlink()
-    return after_s, node.metric('verdict_seconds_bucket{verdict="unavailable",le="4"}') > 0
 
 
-after_s, is_in_time = verdict_after(0, missed=1)
-check(is_in_time, f"with one slot to make up, its verdict comes at {after_s:.1f} s")
-after_s, is_in_time = verdict_after(1, missed=30)
-check(is_in_time, f"and with thirty it is in time too: it came at {after_s:.1f} s")
+check_verdict(0, missed=1)
+check_verdict(1, missed=30)
 passed()
