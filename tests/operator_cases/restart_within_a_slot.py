@@ -6,7 +6,7 @@ import signal
 import time
 
 import by_hand
-from fleet import Fleet, each
+from fleet import Fleet, Member, each
 from harness import check, passed, wait_for
 
 by_hand.TRUSTS_SILENCE = True
@@ -51,6 +51,10 @@ def play_slot_after_restarts(paused=()):
     return slot, {node: verdict for node, (status, verdict) in answers.items() if status == 200}
 
 
+def grounds_logged(node: Member) -> list[str]:
+    return [line["grounds"] for line in node.log() if "grounds" in line]
+
+
 def has_warned(node, slot):
     return any(it.get("cause") == "thin_view" and it["slot"] == slot for it in node.log())
 
@@ -74,9 +78,8 @@ check(all(has_warned(node, slot) for node in unsure), "and had said so in their 
 fleet.wait_until_ready(list(restarted.values()))
 node = unsure[0]
 wait_for("its view is wide again", lambda: node.ask("/chain/v1/status")[1]["grounds"] == ["counted", "silence"])
-logged = [line["grounds"] for line in node.log() if "grounds" in line]
-check(logged[-1] == "counted, silence" and "none" in logged and node.metric("ground_reachable") == 2,
-      "as its log and its metrics say too")
+wait_for("as its log says", lambda: grounds_logged(node)[-1] == "counted, silence")
+check("none" in grounds_logged(node) and node.metric("ground_reachable") == 2, "and its metrics too")
 slot = len(fleet.chain.slots)
 wait_for("another slot is over", lambda: fleet.slots_run > slot)
 check(votes(slot) and all(votes(slot)), 'once they are ready, its members among them vote "available"')
