@@ -19,8 +19,8 @@ use crate::count::Count;
 use crate::premises::Premises;
 use crate::stakes::Stakes;
 
-/// The most polls that a listener sends to one validator of a set with stakes. Each is answered.
-pub const STAKED_POLLS_MAX: usize = 3;
+/// The most polls that a listener sends at once to one validator of a set with stakes.
+const STAKED_POLLS_MAX: usize = 3;
 /// A validator is polled once more for each such share of the stake or of the seats, so that one lost
 /// datagram cannot fail a count.
 const SHARE_PER_POLL: f64 = 0.01;
@@ -96,8 +96,8 @@ impl<C: Counter + ?Sized> Counter for Box<C> {
     }
 }
 
-/// How many polls a validator with this `share` is sent.
-fn polls(share: f64) -> usize {
+/// How many polls at once are sent to a validator with this `share` of the stake, or of the seats.
+pub fn polls_at_once(share: f64) -> usize {
     (1 + (share / SHARE_PER_POLL) as usize).min(STAKED_POLLS_MAX)
 }
 
@@ -152,7 +152,7 @@ impl StakeCount {
             assert_eq!(custodian.bands.count_ones(), u32::from(holder.bands));
             custodian.share = holder.stake as f64 / stakes.total;
             custodian.add_to(&mut leads, -stakes.colluding);
-            unpolled.extend(std::iter::repeat_n(holder.peer, polls(custodian.share)));
+            unpolled.extend(std::iter::repeat_n(holder.peer, polls_at_once(custodian.share)));
         }
         Self { stakes, unpolled, custodians, polled: 0, polled_share: 0.0, yes_share: 0.0, leads }
     }
@@ -246,7 +246,7 @@ impl Counter for SeatCount {
                     if earlier.is_empty() {
                         let seats = self.holders.iter().filter(|&&other| other == holder).count();
                         self.repeats =
-                            vec![holder; polls(seats as f64 / self.holders.len() as f64)];
+                            vec![holder; polls_at_once(seats as f64 / self.holders.len() as f64)];
                     }
                     earlier.push(seat);
                 }

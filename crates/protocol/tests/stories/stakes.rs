@@ -1,5 +1,6 @@
 //! Whole slots among a few rich validators and many cheap keys, which have a third of the stake.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -66,6 +67,24 @@ fn every_staked_validator_keeps_its_bands_and_votes_with_all_its_seats() {
 fn four_rich_validators_pass_by_count_although_forty_cheap_keys_are_silent() {
     let net = slot_among(population(), RICH);
     assert!(RICH.into_iter().all(|who| ground(&net, who) == Some(Ground::Counted)));
+}
+
+/// A rich validator is polled three times at once, so one burst of loss takes all three answers.
+#[test]
+fn a_count_by_stake_passes_though_the_first_three_yeses_of_each_validator_were_lost() {
+    let (mut net, mut yeses) = (TestNet::new(population()), BTreeMap::<_, u32>::new());
+    RICH.for_each(|who| net.start_node(who, |_| true));
+    net.start_builder();
+    net.loses = Box::new(move |sent| {
+        matches!(sent.message(), Some(Message::Yes { .. })) && {
+            let count = yeses.entry((sent.from, sent.to)).or_default();
+            *count += 1;
+            *count <= 3
+        }
+    });
+    net.publish(0, blob(0));
+    net.finish();
+    assert_eq!(Vec::from_iter(RICH.map(|who| ground(&net, who))), [Some(Ground::Counted); 4]);
 }
 
 #[test]
