@@ -117,6 +117,27 @@ fn count_sent(net: &TestNet, is_counted: impl Fn(Who, &Message) -> bool) -> usiz
 }
 
 #[test]
+#[ignore = "known bug deadline-5: the stream is faster than the setting"]
+fn a_stream_keeps_to_the_downlink_that_is_set() {
+    let link = LinkRates { down_bits_per_s: 100_000, ..crate::support::LINK };
+    let mut net = TestNet::new(population(16, Silence::Ignore));
+    let member = honest_members(&net)[0];
+    for who in (0..NODES).filter(|&who| !colludes(who)) {
+        start(&mut net, who, if who == member { link } else { crate::support::LINK });
+    }
+    net.start_builder();
+    net.publish(0, full_blob(0));
+    net.finish();
+    let streamed = net.sent.iter().filter(|sent| {
+        net.population.at(sent.to) == Some(member)
+            && matches!(sent.message(), Some(Message::Streamed(_)))
+    });
+    let bits = 8 * streamed.map(|sent| sent.bytes.len() as u64).sum::<u64>();
+    let allowed = link.down_bits_per_s * net.population.network.timing.deadline().as_secs();
+    assert!(bits <= allowed, "the stream is faster than the setting");
+}
+
+#[test]
 fn members_hold_the_blob_when_most_validators_are_silent() {
     cov_mark::check!(member_begins_to_stream);
     let mut net = hostile();
