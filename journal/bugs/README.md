@@ -48,13 +48,19 @@ These are suspicions from reading, or things seen once. None has a test that fai
 - One colluder cannot have a member fetch every blob of the hour as a [copy](custody-29.md). It can start one only where the member has a seat and lacks its own columns, and one at a time. A member with an empty disk fetched one blob of four
   before it had mended them (simulated, scaled down). While nobody serves those columns, the colluder can start another after each "unconfirmed". To check its pair would not help, since any true one would do. `crates/protocol/tests/custody/copies.rs` has the stories.
 - `expect.available_unsteady` has a limit for each slot, and none over all slots. The swarm never expects "available".
-- `larkspur get` and `put` give up after 180 s, though a gateway may wait longer on a chain that decides late.
 - Repeated requests for a blob that comes only in part may make later slots "unconfirmed" beside `confirm = "always"` ([custody-49](custody-49.md)).
-- A tester's 256 processes gave no `handover` event in six minutes, on overloaded cores, though the blob was handed on. The event has been seen only in virtual time.
+- A tester's 256 processes gave no `handover` event in six minutes, on overloaded cores, though the blob was handed on. In another run, one sole holder sent the event, and a second had not within 65 s. Its blob was readable.
 - The ground `silence` has not been tried with a stock kernel's small socket buffers.
 - A handshake that is sent blind, with a valid record, costs a signature check that discovery's meter may not count.
 - A proxy that passes `/v1/peers` but not `/v1/node` should stop a gateway's 404s since [clock-10](clock-10.md).
 - Both twins might exit if registrars show a stale claim, and then a fresh one after a gap.
 - `gateway_payload_bytes_total` counts each answered put, also a repeat that costs no quota (by reading). The manual now says so. No metric shows what a quota was charged.
-- Node's `fetch` probably gives up after 300 s, before the TypeScript client's own limit.
-- The builder's `view_share` counts validators, and not their stake.
+- Small validators that answer claims and keep none can hide a twin (by reading; part of [runtime-21](runtime-21.md)).
+- After a failback, peers that had moved kept stale addresses for four slots.
+- After a restore, gateways logged "damaged, and cannot be mended" of slots that could be read later.
+- On a chain with many empty slots, a validator's first start after the upgrade took eight slots.
+- Four new nodes on a chain with 300 rejected slots said 200 for 0.4 s, and then 206 for about 140 s, while they voted (real, in the set-up of `slow_backfill`, which no longer waits for 200). The cause was not traced.
+- `useradd larkspur` may fail while the old unit's dynamic user is running.
+- One stuck put that bb811bb2 queued may hold up the durable puts of all clients in its namespace.
+- For 20 s after a full archive has room again, `/health` still says that puts are refused.
+- After a wipe of `data_dir`, a repeat got the commitment of another existing copy of its payload.
