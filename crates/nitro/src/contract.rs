@@ -26,6 +26,11 @@ const HEAD_AGE_MAX_S: u64 = 300;
 const NEXT_BLOCK_WITHIN: Duration = Duration::from_secs(40);
 /// A node must have so many blocks before a batch, a day's, to show that its anchor is no block's hash.
 const HISTORY_BLOCKS: u64 = 7200;
+/// A node counts as having dropped a block's state once it has failed to show that in so many rounds.
+const STATE_ROUNDS: usize = 3;
+/// The calls of a round. They follow each other, so a pool that takes turns gives them to several nodes.
+const STATE_CALLS: usize = 4;
+const STATE_PAUSE: Duration = Duration::from_millis(100);
 
 const NO_CONTRACT: Failure =
     Failure::NotNow("the Ethereum node shows no settlement contract there");
@@ -34,6 +39,7 @@ const UNLISTED: &str = "`gateway.nitro.earlier` omits a contract that this gatew
     or remove its file from `data_dir/nitro-contracts` if the chain never used it";
 
 const BEHIND: Failure = Failure::NotNow("the Ethereum node is behind");
+const NO_BLOCK: Failure = Failure::NotNow("the Ethereum node does not have that block");
 const NOT_FINAL: Failure =
     Failure::NotNow("the Ethereum node cannot show the batch's block as final");
 
@@ -96,6 +102,10 @@ fn at_hash(block: Hash) -> Value {
     json!({ "blockHash": Hex(block) })
 }
 
+fn at_number(number: u64) -> Value {
+    json!(format!("{number:#x}"))
+}
+
 /// Logs that an unlisted contract may hold `certificate` valid, and gives the answer for that.
 fn report_doubt(certificate: &NitroCertificate) -> Failure {
     const WHY: &str = "another settlement contract may hold the batch valid; list all of the chain's \
@@ -131,14 +141,16 @@ impl Contract {
         view.is_ok_and(|view| view.refusal_of(term).is_some())
     }
 
-    /// Waits until the node has a block that was made after this call, and so lacks none from before it.
-    pub(crate) async fn wait_until_current(&self) -> Result<(), Failure> {
+    /// Waits for a block that was made after this call, whose state so lacks nothing from before it.
+    async fn next_block(&self) -> Result<Block, Failure> {
         let called_at = unix_s();
         let wait = async {
-            while self.block(json!(Depth::Latest)).await?.timestamp.0 <= called_at {
-                sleep(Duration::from_secs(1)).await;
+            loop {
+                match self.block(json!(Depth::Latest)).await? {
+                    head if head.timestamp.0 > called_at => return Ok(head),
+                    _ => sleep(Duration::from_secs(1)).await,
+                }
             }
-            Ok(())
         };
         timeout(NEXT_BLOCK_WITHIN, wait).await.unwrap_or(Err(BEHIND))
     }
@@ -179,28 +191,73 @@ impl Contract {
             false => number,
         };
         let is_valid = self.verdict(address, certificate, receipt, number).await?;
+        if is_valid || is_unposted {
+            return Ok(is_valid);
+        }
         // The list may be wrong though no note shows it. A poster cannot add to the blocks before a deployment.
-        if !is_valid
-            && !is_unposted
-            && let Some(number) = number
-            && self.is_deployed_after(address, block).await
+        let number = number.ok_or(NOT_FINAL)?;
+        if self.is_deployed_after(address, block, number).await?
             && self.may_be_anothers(certificate, number).await?
         {
             return Err(report_doubt(certificate));
         }
-        Ok(is_valid)
+        Ok(false)
     }
 
-    /// Whether the node shows that `block` has no contract at `address`. That takes the block's state.
-    async fn is_deployed_after(&self, address: Address, block: Hash) -> bool {
-        let answer = self.ethereum.call(address.0, abi::newest_term(), at_hash(block)).await;
-        answer.is_ok_and(|answer| answer.is_empty())
+    /// Whether the node shows that `block`, which has this `number`, has no contract at `address`.
+    ///
+    /// That takes the block's state. A node that has dropped it must not let a poster stall the chain, and
+    /// each client words that error differently. So only its persistence tells it from a passing fault.
+    async fn is_deployed_after(
+        &self,
+        address: Address,
+        block: Hash,
+        number: u64,
+    ) -> Result<bool, Failure> {
+        let call_at = |state| self.ethereum.call(address.0, abi::newest_term(), state);
+        for _ in 0..STATE_ROUNDS {
+            for call in 0..STATE_CALLS {
+                if call > 0 {
+                    sleep(STATE_PAUSE).await;
+                }
+                if let Ok(answer) = call_at(at_hash(block)).await {
+                    return Ok(answer.is_empty());
+                }
+            }
+            // The failures count only if the node takes such a call right after them, and has the block.
+            call_at(json!(Depth::Latest)).await?;
+            self.block(at_number(number)).await?;
+        }
+        Ok(false)
     }
 
-    /// What the contract would say of `certificate` in a dispute now. A dispute may call an earlier
-    /// contract only until that one's last block.
+    /// What the contract would say of `certificate` in a dispute now.
     pub(crate) async fn judge_now(&self, certificate: &NitroCertificate) -> Result<bool, Failure> {
+        self.judge_at(certificate, &self.block(json!(Depth::Latest)).await?).await
+    }
+
+    /// Like [`judge_now`](Self::judge_now), if the signers have certified the root. It may then be in a
+    /// block that the node lacks, however recent its head.
+    pub(crate) async fn judge_certified_now(
+        &self,
+        certificate: &NitroCertificate,
+    ) -> Result<bool, Failure> {
         let (head, slot) = (self.block(json!(Depth::Latest)).await?, certificate.proof.slot());
+        let is_valid = self.judge_at(certificate, &head).await?;
+        if is_valid || self.receipt(self.address, slot, at_hash(head.hash.0)).await?.is_some() {
+            return Ok(is_valid);
+        }
+        self.judge_at(certificate, &self.next_block().await?).await
+    }
+
+    /// What the contract would say of `certificate` in a dispute after `head`. A dispute may call an
+    /// earlier contract only until that one's last block.
+    async fn judge_at(
+        &self,
+        certificate: &NitroCertificate,
+        head: &Block,
+    ) -> Result<bool, Failure> {
+        let slot = certificate.proof.slot();
         let is_behind = unix_s().saturating_sub(head.timestamp.0) > HEAD_AGE_MAX_S;
         for earlier in self.unended_at(head.number.0) {
             if certificate
@@ -313,7 +370,7 @@ impl Contract {
         let Some(before) = self.number_in_chain(certificate.anchor).await? else {
             return Ok(false);
         };
-        let block = self.block(json!(format!("{:#x}", before + 1))).await?.hash;
+        let block = self.block(at_number(before + 1)).await?.hash;
         let topics = abi::root_taken_topics(certificate.proof.slot()).map(Hex);
         let filter = json!([{ "blockHash": block, "topics": topics }]);
         let logs = self.ethereum.request::<Vec<Log>>("eth_getLogs", filter).await;
@@ -353,20 +410,52 @@ impl Contract {
         certificate: &NitroCertificate,
         number: u64,
     ) -> Result<bool, Failure> {
-        let Some(before) = self.number_in_chain(certificate.anchor).await? else {
-            self.block(json!(format!("{:#x}", number.saturating_sub(HISTORY_BLOCKS)))).await?;
+        let anchor = match self.block_by_hash(certificate.anchor).await? {
+            None => self.block_before(certificate.anchor, number).await?,
+            found => found,
+        };
+        let Some(before) = self.number_if_in_chain(certificate.anchor, anchor).await? else {
             return Ok(false);
         };
-        let bloom = self.block(json!(format!("{:#x}", before + 1))).await?.logs_bloom;
+        let bloom = self.block(at_number(before + 1)).await?.logs_bloom;
         Ok(bloom
             .is_none_or(|Hex(bloom)| abi::may_have_taken_root(&bloom, certificate.proof.slot())))
     }
 
-    /// The number of `block`, if it is on the chain that the node follows.
+    /// The block with this `hash`, from a node that has the day's blocks up to `number`. Only an answer
+    /// to the same request shows that, since the next may reach another node of a pool.
+    async fn block_before(&self, hash: Hash, number: u64) -> Result<Option<Block>, Failure> {
+        let calls = vec![
+            (
+                "eth_getBlockByNumber",
+                json!([at_number(number.saturating_sub(HISTORY_BLOCKS)), false]),
+            ),
+            ("eth_getBlockByNumber", json!([at_number(number), false])),
+            ("eth_getBlockByHash", json!([Hex(hash), false])),
+        ];
+        match self.ethereum.batch::<[Option<Block>; 3]>(calls).await? {
+            [Some(_), Some(_), found] => Ok(found),
+            _ => Err(NO_BLOCK),
+        }
+    }
+
+    /// The number of `block`, if it is on the chain that the node follows. A node that lacks it gives none too.
     async fn number_in_chain(&self, block: Hash) -> Result<Option<u64>, Failure> {
-        let found = self.ethereum.request("eth_getBlockByHash", json!([Hex(block), false])).await?;
+        self.number_if_in_chain(block, self.block_by_hash(block).await?).await
+    }
+
+    /// The number of the block that was `found` for this `hash`, if it is on the chain that the node follows.
+    async fn number_if_in_chain(
+        &self,
+        hash: Hash,
+        found: Option<Block>,
+    ) -> Result<Option<u64>, Failure> {
         let Some(Block { number: Quantity(number), .. }) = found else { return Ok(None) };
-        Ok((self.block(json!(format!("{number:#x}"))).await?.hash.0 == block).then_some(number))
+        Ok((self.block(at_number(number)).await?.hash.0 == hash).then_some(number))
+    }
+
+    async fn block_by_hash(&self, hash: Hash) -> Result<Option<Block>, Failure> {
+        Ok(self.ethereum.request("eth_getBlockByHash", json!([Hex(hash), false])).await?)
     }
 
     /// The block with this number or tag.
@@ -378,7 +467,7 @@ impl Contract {
             Some(Block { l1_block_number: Some(_), .. }) => Err(Failure::NotNow(
                 "`gateway.nitro.ethereum` is a node of an Arbitrum chain, where a posted batch could turn valid later",
             )),
-            block => block.ok_or(Failure::NotNow("the Ethereum node does not have that block")),
+            block => block.ok_or(NO_BLOCK),
         }
     }
 

@@ -11,7 +11,7 @@ use serde_json::json;
 
 use crate::backend::Backend;
 use crate::calls::{Read, Wanted, respond};
-use crate::contract::{Contract, Depth};
+use crate::contract::Contract;
 use crate::failure::Failure;
 use crate::text::Text;
 
@@ -25,14 +25,12 @@ pub(crate) async fn is_valid_now(
     certificate: &NitroCertificate,
 ) -> Result<bool, Failure> {
     let NitroCertificate { proof, .. } = certificate;
-    // A root that has a certificate may be in a block that the Ethereum node lacks, however recent its head.
-    if backend.prove(&proof.commitment()).await.is_some_and(|(true_proof, _)| true_proof == *proof)
-        && contract.receipt_at(proof.slot(), Depth::Latest).await?.is_none()
-        && !contract.judge_now(certificate).await?
-    {
-        contract.wait_until_current().await?;
+    match backend.prove(&proof.commitment()).await {
+        Some((true_proof, _)) if true_proof == *proof => {
+            contract.judge_certified_now(certificate).await
+        }
+        _ => contract.judge_now(certificate).await,
     }
-    contract.judge_now(certificate).await
 }
 
 /// A read that may be answered with its batch, however often that answer must be made.

@@ -1,6 +1,7 @@
 //! The provider's waits, against models of a gateway and of an Ethereum node, in virtual time.
 
 mod deployments;
+mod pools;
 
 use std::pin::Pin;
 use std::sync::Arc;

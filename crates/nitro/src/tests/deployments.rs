@@ -3,8 +3,8 @@
 use super::*;
 
 /// A node with the state of old blocks. In that of the batch, the contract `is_deployed` or not.
-struct OldState {
-    is_deployed: bool,
+pub(super) struct OldState {
+    pub is_deployed: bool,
 }
 
 impl Transport for OldState {
