@@ -8,9 +8,9 @@
 
 **Not built.** Merging the two queues in a run. The ledger and the last offer would still be those of the stand-in, so the recovered puts could not safely be offered.
 
-**Not covered.** A mount in the moment between a put's check of the identity and its first write (by reading).
+**Not covered.** A mount between a put's check of the identity and its first write. `a_mount_amid_a_put_overwrites_no_queued_one` is expected to fail. A further check would narrow that gap, but not close it.
 
-**Test.** `no_cell_of_a_foreign_archive_is_overwritten` and `a_queue_is_read_from_an_archive_that_is_mounted_late`. The second had demanded a status without a restart. It now demands no 404, and the whole line in order after a new put and a restart.
+**Test.** `no_cell_of_a_foreign_archive_is_overwritten` and `a_queue_is_read_from_an_archive_that_is_mounted_late`. The second had demanded a status without a restart. It now demands that a status and a new put are refused, and the whole line in order after a restart.
 
 **Cost.** Removing the note is not enough for such an archive.
 

@@ -6,10 +6,12 @@
 
 **Fix.** A put cannot fail before ten times `patience_s` have passed, or eight slots if it is over half a blob. One that is younger at the start is offered. An older one is *doubtful*, if only the archive has it or if `data_dir` is a copy. It is only looked for in the ledger, and ends as `published`, or as `failed` with "it may have been published". Its status waits for that.
 
+Two holes in this fix are [puts-42](puts-42.md) and [puts-44](puts-44.md).
+
 **Open.** Snapshots of both folders look like a long stop, as in [archive-26](archive-26.md), and after that the queue must go on. So does a copy of both whose gateway is restarted again before its doubtful puts have ended (by reading).
 
 **Test.** `a_fresh_backup_revives_no_failed_put`, `no_restore_revives_a_put_that_ran_out_of_time`, `a_backup_revives_no_put_that_never_fitted` and `an_original_data_dir_keeps_its_queue_over_a_long_stop`. `snapshots_of_both_folders_revive_no_failed_put` is expected to fail.
 
-**Cost.** A gateway that has lost or moved `data_dir` fails the unpublished puts that are over 640 s old at its start, by default. Before, the limit was 55 minutes after a loss, and there was none after a move.
+**Cost.** A gateway that has lost or moved `data_dir` fails the unpublished puts that are over 640 s old at its start, by default. Before, the limit was 55 minutes after a loss, and there was none after a move. For a put of over half a blob the limit is eight slots, or 96 s (a tester saw it with 2 s slots), since by then it may have failed for want of room.
 
 **Found by.** A tester, on real processes.

@@ -6,7 +6,7 @@
 
 **Fix.** Such a put goes by its trail, and otherwise by the last half hour, as it did under bb811bb2.
 
-**Test.** `a_repeat_that_the_last_release_has_queued_is_published`.
+**Test.** `a_repeat_that_the_last_release_has_queued_is_published`. `a_restored_put_of_the_last_release_is_published_once` and `a_young_put_of_the_last_release_outlasts_a_wipe` show the two costs, and are expected to fail.
 
 **Cost.** As under bb811bb2, such a file is published again if it is restored without its trail over half an hour after its success.
 If it is lost with `data_dir`, its put still fails however young it is, since nothing tells its age ([puts-24](puts-24.md)). The cause now says only that it may be too old.

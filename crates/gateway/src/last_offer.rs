@@ -29,6 +29,8 @@ pub(crate) struct LastOffer {
     written: Mutex<Time>,
     /// Whether the notes are known to be those that the last run left. A copy may lack some trails of its last slot.
     are_notes_original: AtomicBool,
+    /// Held while the stamp is replaced.
+    stamping: Mutex<()>,
 }
 
 fn trail_of(info: &SlotInfo) -> Trail {

@@ -54,3 +54,5 @@ const FINALITY_MAX: std::time::Duration = std::time::Duration::from_mins(30);
 
 /// This machine's clock, which may be wrong and may step.
 pub(crate) type Clock = std::sync::Arc<dyn Fn() -> larkspur_wire::Time + Send + Sync>;
+/// A put's timeout, unless the operator sets another.
+pub const DEFAULT_PATIENCE: std::time::Duration = std::time::Duration::from_secs(64);

@@ -104,7 +104,8 @@ impl Outcomes {
         let stored = loop {
             let was_restored = *is_restored.borrow_and_update();
             match self.ledger.archive.outcome(id).await {
-                Ok(outcome @ Outcome::Published(..)) => return Ok(Some(outcome)),
+                // Even a success may be followed by an outcome that the archive has yet to get back.
+                Ok(outcome @ Outcome::Published(..)) if was_restored => return Ok(Some(outcome)),
                 Err(error @ ArchiveError::Unreachable) => return Err(error.into()),
                 stored if was_restored => break stored,
                 _ => {
@@ -268,6 +269,11 @@ impl Outcomes {
                 .is_ok_and(|cause| cause.is_some())
         };
         match (self.stored(id).await?, noted) {
+            (Some(Outcome::Published(place, _)), Outcome::Failed(_))
+                if place.slot >= first_slot =>
+            {
+                Box::pin(self.repair_outdated_failure(id)).await
+            }
             (Some(Outcome::Published(place, _)), _) if place.slot >= first_slot => Ok(false),
             (Some(Outcome::Published(..)), Outcome::Failed(_)) if has_failure().await => Ok(false),
             (Some(Outcome::Failed(_)), Outcome::Failed(_)) => Ok(false),
@@ -277,6 +283,24 @@ impl Outcomes {
                 Ok(true)
             }
         }
+    }
+
+    /// Does the same for a failure of `id` that a success has followed, since a status reads it too.
+    /// The damaged one may be of a still later put, so the latest in the notes takes its place.
+    async fn repair_outdated_failure(&self, id: PutId) -> Result<bool, PutRefusal> {
+        match self.ledger.archive.failure_after(id, 0).await {
+            Ok(_) => return Ok(false),
+            Err(error @ ArchiveError::Unreachable) => return Err(error.into()),
+            Err(_) => {}
+        }
+        for slot in self.slots().await.into_iter().rev() {
+            if let Some(Outcome::Failed(cause)) = self.noted(slot).await?.remove(&id) {
+                self.ledger.archive.put_failure(id, &cause).await?;
+                tracing::warn!(put = %id, "the archive had damaged a failure, which is repaired");
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     async fn noted(&self, slot: u64) -> Result<BTreeMap<PutId, Outcome>, PutRefusal> {

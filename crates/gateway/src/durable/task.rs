@@ -11,7 +11,6 @@ use larkspur_rollup::bundle::{ENTRY_BYTES, Payload};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::FINALITY_MAX;
 use crate::gateway::Gateway;
 use crate::notebook::DRAFT;
 use crate::outbox::Stage;
@@ -22,6 +21,7 @@ use crate::repeats::REPEATS_WITHIN;
 use crate::retrieval::archive::outcomes::Outcome;
 use crate::ticket::{PAYLOADS, SHARES, Ticket};
 use crate::trails::Trail;
+use crate::{DEFAULT_PATIENCE, FINALITY_MAX};
 
 /// How many times a gateway's patience a durable put is offered for.
 const PATIENCES: u32 = 10;
@@ -102,7 +102,9 @@ impl Gateway {
 
     /// How soon after it came a put of so many bytes can fail, unless its file is damaged.
     fn least_life(&self, length: usize) -> Duration {
-        let lifetime = self.admission.patience * PATIENCES;
+        // The run that had the put may not have had a patience that was raised. The default is about five slots.
+        let usual = DEFAULT_PATIENCE.max(self.network.timing.slot() * 5);
+        let lifetime = self.admission.patience.min(usual) * PATIENCES;
         match length + 2 * ENTRY_BYTES > self.payload_bytes_max() / 2 {
             // The first refusal can come just before its slot, and the last just after the one before.
             true => lifetime.min(self.network.timing.slot() * (MISFITS_MAX - 2)),
@@ -350,6 +352,8 @@ impl Gateway {
         };
         if let Outcome::Failed(cause) = insist(record).await {
             tracing::warn!(put = %id, cause, "a durable put has failed");
+            // No copy that has this put as queued may pass for the original, once its client is told.
+            Box::pin(self.renew_stamp()).await;
         }
         // The trail goes last, since it gives the expected slot for as long as the put is queued.
         let files = self.end(ticket).await;

@@ -74,6 +74,17 @@ impl Gateway {
         tokio::join!(biased; look_at_archive, self.keep_stamping(provenance));
     }
 
+    /// Replaces an original stamp by one that says the same, so that an older one which is copied into
+    /// its file no longer fits.
+    pub(crate) async fn renew_stamp(&self) {
+        let _turn = self.last_offer.stamping.lock().await;
+        let renew = |files: &dyn Files| match Provenance::of(files)? {
+            Provenance::Original(identity) => files.stamp(STAMP, &identity.to_string()),
+            _ => Ok(()),
+        };
+        self.ledger.notebook.insist(renew).await;
+    }
+
     /// The start of the latest slot that has been announced, once there is one.
     async fn latest_start(&self) -> Time {
         self.state
@@ -97,6 +108,7 @@ impl Gateway {
             let due = Some((identity, *self.last_offer.written.lock().await));
             if stamped != due && self.keeper.note_of_salvage().saved().await.is_ok() {
                 let stamp = move |files: &dyn Files| files.stamp(STAMP, &identity.to_string());
+                let _turn = self.last_offer.stamping.lock().await;
                 stamped = self.ledger.notebook.work_aside(stamp).await.ok().and(due);
             }
         }

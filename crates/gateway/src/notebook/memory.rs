@@ -6,13 +6,15 @@ use std::sync::{Arc, Barrier};
 
 use parking_lot::Mutex;
 
-use super::Files;
+use super::{Files, STAMP};
 
 /// Files in memory, whose reads and writes can be made to fail.
 #[derive(Default)]
 pub(crate) struct Memory {
     files: Mutex<BTreeMap<String, Vec<u8>>>,
     restores: Mutex<u64>,
+    /// Whether the stamp has been replaced since the last copy.
+    is_restamped: Mutex<bool>,
     is_unlistable: Mutex<bool>,
     unreadable: Mutex<Option<&'static str>>,
     unwritable: Mutex<Option<&'static str>>,
@@ -27,6 +29,7 @@ impl Memory {
     pub const WAYS_BACK: [WayBack; 2] = [Self::restore, Self::roll_back];
 
     pub fn copy(&self) -> BTreeMap<String, Vec<u8>> {
+        *self.is_restamped.lock() = false;
         self.files.lock().clone()
     }
 
@@ -34,6 +37,12 @@ impl Memory {
     pub fn restore(&self, copy: BTreeMap<String, Vec<u8>>) {
         *self.restores.lock() += 1;
         self.roll_back(copy);
+    }
+
+    /// Writes the last copy into the files that are there, so that the stamp keeps its birth.
+    pub fn overwrite(&self, copy: BTreeMap<String, Vec<u8>>) {
+        *self.restores.lock() += u64::from(*self.is_restamped.lock());
+        self.files.lock().extend(copy);
     }
 
     /// Has the very same files be as they were, as a snapshot of their volume does.
@@ -95,6 +104,7 @@ impl Files for Memory {
             gate.wait();
             gate.wait();
         }
+        *self.is_restamped.lock() |= name == STAMP;
         self.files.lock().insert(name.into(), bytes.into());
         Ok(())
     }

@@ -109,6 +109,11 @@ impl Archive {
         self.write(&name(kind, id), &outcome.encode(id).1).await.map(|()| outcome)
     }
 
+    /// Writes the failure of `id` as it is, whatever other outcome it has.
+    pub(crate) async fn put_failure(&self, id: PutId, cause: &str) -> Result<()> {
+        self.write(&name("failed", id), cause.as_bytes()).await
+    }
+
     /// Why a put was given up that repeated the one of `id` which is published in `slot`.
     pub(crate) async fn failure_after(&self, id: PutId, slot: u64) -> Result<Option<String>> {
         let name = name("failed", id);

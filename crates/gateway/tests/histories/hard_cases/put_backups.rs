@@ -39,7 +39,11 @@ impl Site {
 
     /// Starts a gateway on a healthy chain, and demands that `payload` stays failed.
     async fn assert_stays_failed(&self, payload: &Payload) {
-        let running = self.world.start(&self.shelf, USUAL);
+        self.assert_stays_failed_with(USUAL, payload).await;
+    }
+
+    async fn assert_stays_failed_with(&self, setup: Setup, payload: &Payload) {
+        let running = self.world.start(&self.shelf, setup);
         self.pass(6, true, false).await;
         let is_published = self.world.chain.truth().published.contains_key(&payload.digest);
         demand(false, !is_published, "it is revived");
@@ -79,6 +83,77 @@ async fn no_restore_revives_a_put_that_ran_out_of_time() {
 #[ignore = "known bug puts-31: BROKEN: it is revived"]
 async fn snapshots_of_both_folders_revive_no_failed_put() {
     restore_after_a_failure(Some(Memory::roll_back), false).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_over_the_live_files_revives_no_put_that_failed_unoffered() {
+    let site = Site::new();
+    let running = site.world.start(&site.shelf, USUAL);
+    site.pass(2, false, false).await;
+    drop(running);
+    let untold = site.world.start_untold(&site.shelf, USUAL);
+    untold.queue(&batch()).await;
+    let backup = (site.shelf.disk.lock().objects.clone(), site.files.copy());
+    site.pass(220, false, false).await;
+    assert!(matches!(untold.status(&batch()).await, Some(PutStatus::Failed(_))), "set-up");
+    drop(untold);
+    site.shelf.disk.lock().objects = backup.0;
+    site.files.overwrite(backup.1);
+    site.assert_stays_failed(&batch()).await;
+}
+
+/// Has a put fail under this `patience`, and restores the archive alone for a gateway with the most that is allowed.
+async fn restore_with_more_patience_than(patience: Duration) {
+    let site = Site::new();
+    let running = site.world.start(&site.shelf, Setup { patience, ..USUAL });
+    site.pass(2, false, false).await;
+    running.queue(&batch()).await;
+    let backup = site.shelf.disk.lock().objects.clone();
+    site.pass(patience.as_secs() as u8, false, false).await;
+    assert!(matches!(running.status(&batch()).await, Some(PutStatus::Failed(_))), "set-up");
+    drop(running);
+    site.shelf.disk.lock().objects = backup;
+    site.files.restore(Default::default());
+    site.assert_stays_failed_with(Setup { patience: 160 * SECOND, ..USUAL }, &batch()).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_patience_raised_from_the_default_revives_no_failed_put() {
+    restore_with_more_patience_than(USUAL.patience).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "known bug puts-42: BROKEN: it is revived"]
+async fn a_patience_raised_from_below_the_default_revives_no_failed_put() {
+    restore_with_more_patience_than(40 * SECOND).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "known bug puts-28: BROKEN: a queued put is lost"]
+async fn a_mount_amid_a_put_overwrites_no_queued_one() {
+    for is_control in [true, false] {
+        let (world, shelf, files) = world_and_files().await;
+        world.start_untold(&shelf, USUAL).queue(&batch()).await;
+        let volume = std::mem::take(&mut shelf.disk.lock().objects);
+        files.restore(Default::default());
+        let untold = world.start_untold(&shelf, USUAL);
+        sleep(SLOT).await;
+        let stall = untold.gateway.ledger.notebook.stall_long_jobs().await;
+        let (other, later) = (client(1), Payload::new("a later put".into()));
+        assert!(timeout(SECOND, untold.gateway.put_durably(&other, later)).await.is_err());
+        shelf.disk.lock().objects = volume;
+        if is_control {
+            assert!(untold.gateway.ledger.check_identity().await.is_err(), "set-up");
+        }
+        drop(stall);
+        sleep(SLOT).await;
+        drop(untold);
+        files.remove("archive").unwrap();
+        let _running = world.start(&shelf, USUAL);
+        sleep(5 * SLOT).await;
+        let is_published = world.chain.truth().published.contains_key(&batch().digest);
+        demand(is_control, is_published, "a queued put is lost");
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -405,9 +405,9 @@ async fn a_queue_is_read_from_an_archive_that_is_mounted_late() {
     files.remove("archive").unwrap();
     sleep(5 * SLOT).await;
     let status = running.gateway.status(line[0].id()).await;
-    demand(false, status != Ok(None), "the put is unknown");
+    demand(false, status.is_err(), format!("the status is {status:?}"));
     // New puts must leave its cell alone, so that the next start publishes the whole line.
-    _ = running.gateway.put_durably(&client(1), batch()).await;
+    assert!(running.gateway.put_durably(&client(1), batch()).await.is_err());
     drop(running);
     let running = world.start(&shelf, USUAL);
     sleep(5 * SLOT).await;

@@ -6,6 +6,16 @@ use super::*;
 use crate::PutStatus;
 use crate::notebook::Files;
 use crate::repeats::REPEATS_WITHIN;
+use crate::retrieval::archive::outcomes::Outcome;
+
+/// The name under which bb811bb2 queues the batch.
+fn old_file() -> String {
+    format!("puts/{}+{:032x}+1", batch().id(), 77)
+}
+
+fn failure_object() -> String {
+    format!("puts/failed/{:02x}/{}", batch().digest.0[0], batch().id())
+}
 
 #[tokio::test(start_paused = true)]
 async fn an_old_trail_confirms_no_new_put() {
@@ -47,7 +57,7 @@ async fn a_repeat_that_the_last_release_has_queued_is_published() {
         sleep(minutes * 60 * SECOND).await;
         running.put(&Payload::new("takes the first one's trail away".into())).await;
         drop(running);
-        files.store(&format!("puts/{}+{:032x}+1", batch().id(), 77), &batch().bytes).unwrap();
+        files.store(&old_file(), &batch().bytes).unwrap();
         let running = world.start(&shelf, USUAL);
         sleep(5 * SLOT).await;
         assert_eq!(world.chain.truth().published[&batch().digest], copies, "{minutes}");
@@ -105,8 +115,138 @@ async fn a_failure_outranks_an_earlier_success_that_was_unreadable() {
     sleep(3 * SLOT).await;
     assert_in_order(&running, &[batch()]).await;
     shelf.spoil_sector(&format!("puts/published/{:02x}/{id}", id.digest.0[0]));
-    let failure = crate::retrieval::archive::outcomes::Outcome::Failed("too late".into());
+    let failure = Outcome::Failed("too late".into());
     running.gateway.outcomes.record(id, 3, &failure).await.unwrap();
     shelf.unreadable.lock().unwrap().clear();
     assert!(matches!(running.status(&batch()).await, Some(PutStatus::Failed(_))));
+}
+
+/// Starts a gateway that has published the batch, after a failure if it `has_failed`.
+async fn publish_batch(world: &World, shelf: &Arc<Shelf>, has_failed: bool) -> Running {
+    let running = world.start(shelf, USUAL);
+    if has_failed {
+        let failure = Outcome::Failed("too late".into());
+        running.gateway.outcomes.record(batch().id(), 0, &failure).await.unwrap();
+        sleep(2 * SLOT).await;
+    }
+    running.queue(&batch()).await;
+    sleep(4 * SLOT).await;
+    assert_in_order(&running, &[batch()]).await;
+    running
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_status_waits_for_the_failure_that_a_restore_took_away() {
+    let (world, shelf, _) = world_and_files().await;
+    let running = publish_batch(&world, &shelf, false).await;
+    let (backup, failure) = (shelf.disk.lock().objects.clone(), Outcome::Failed("late".into()));
+    running.gateway.outcomes.record(batch().id(), 99, &failure).await.unwrap();
+    for later in batches(6) {
+        sleep(SLOT).await;
+        running.gateway.outcomes.record(later.id(), 0, &failure).await.unwrap();
+    }
+    drop(running);
+    shelf.disk.lock().objects = backup;
+    let status = world.start(&shelf, USUAL).status(&batch()).await;
+    assert!(matches!(status, Some(PutStatus::Failed(_))), "{status:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_damaged_failure_beside_a_success_is_repaired_to_the_latest_one() {
+    for has_failed_again in [false, true] {
+        let (world, shelf, _) = world_and_files().await;
+        let running = publish_batch(&world, &shelf, true).await;
+        if has_failed_again {
+            let failure = Outcome::Failed("late again".into());
+            running.gateway.outcomes.record(batch().id(), 99, &failure).await.unwrap();
+        }
+        let truth = running.gateway.status(batch().id()).await;
+        // The damage comes at several points of a round of checks.
+        for pause in 0..12 {
+            sleep(pause * SECOND).await;
+            shelf.disk.lock().objects.insert(path(&failure_object()), "rot".into());
+            let repaired = async {
+                loop {
+                    if let status @ Ok(_) = running.gateway.status(batch().id()).await {
+                        return status;
+                    }
+                    sleep(SECOND / 4).await;
+                }
+            };
+            assert_eq!(timeout(5 * SLOT, repaired).await.expect("it is repaired"), truth);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "known bug puts-43: BROKEN: it has no status"]
+async fn a_damaged_failure_that_has_no_note_hides_no_later_success() {
+    for is_control in [true, false] {
+        let (world, shelf, files) = world_and_files().await;
+        drop(publish_batch(&world, &shelf, true).await);
+        if !is_control {
+            files.restore(Default::default());
+        }
+        shelf.disk.lock().objects.insert(path(&failure_object()), "rot".into());
+        let running = world.start(&shelf, USUAL);
+        sleep(5 * SLOT).await;
+        let status = running.gateway.status(batch().id()).await;
+        demand(is_control, matches!(status, Ok(Some(PutStatus::Published(_)))), "it has no status");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "known bug puts-39: BROKEN: it has the earlier put's status"]
+async fn a_repeat_that_failed_under_the_last_release_is_not_reported_as_published() {
+    let (world, shelf, _) = world_and_files().await;
+    drop(publish_batch(&world, &shelf, false).await);
+    sleep(OVER_AN_HOUR).await;
+    // That version wrote the bare cause, as this one does where there is no success.
+    let (elsewhere, name) = (Shelf::new(), path(&failure_object()));
+    let (archive, failure) =
+        (Archive::new(elsewhere.clone(), NETWORK), Outcome::Failed("late".into()));
+    archive.put_outcome(batch().id(), 0, &failure).await.unwrap();
+    let object = elsewhere.disk.lock().objects[&name].clone();
+    shelf.disk.lock().objects.insert(name, object);
+    let running = world.start(&shelf, USUAL);
+    sleep(3 * SLOT).await;
+    let is_failed = matches!(running.status(&batch()).await, Some(PutStatus::Failed(_)));
+    demand(false, is_failed, "it has the earlier put's status");
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "known bug puts-40: BROKEN: it is published twice"]
+async fn a_restored_put_of_the_last_release_is_published_once() {
+    for (is_control, minutes) in [(true, 5), (false, 40)] {
+        let (world, shelf, files) = world_and_files().await;
+        files.store(&old_file(), &batch().bytes).unwrap();
+        let (copy, running) = (files.copy(), world.start(&shelf, USUAL));
+        sleep(minutes * 60 * SECOND).await;
+        assert_in_order(&running, &[batch()]).await;
+        drop(running);
+        files.restore(copy);
+        let _running = world.start(&shelf, USUAL);
+        sleep(5 * SLOT).await;
+        let copies = world.chain.truth().published[&batch().digest];
+        demand(is_control, copies == 1, "it is published twice");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "known bug puts-40: BROKEN: it is given up"]
+async fn a_young_put_of_the_last_release_outlasts_a_wipe() {
+    for is_control in [true, false] {
+        let (world, shelf, files) = world_and_files().await;
+        files.store(&old_file(), &batch().bytes).unwrap();
+        let untold = world.start_untold(&shelf, USUAL);
+        sleep(SLOT).await;
+        drop(untold);
+        if !is_control {
+            files.restore(Default::default());
+        }
+        let running = world.start(&shelf, USUAL);
+        sleep(5 * SLOT).await;
+        let status = running.status(&batch()).await.expect("the archive has it");
+        demand(is_control, matches!(status, PutStatus::Published(_)), "it is given up");
+    }
 }

@@ -226,7 +226,7 @@ impl Default for Gateway {
             enabled: false,
             nodes: Vec::new(),
             read_mbit: None,
-            patience_s: 64,
+            patience_s: larkspur_gateway::DEFAULT_PATIENCE.as_secs(),
             keccak_bytes_max: OP_NODE_INPUT_BYTES_MAX,
             frame_bytes_max: OP_NODE_FRAME_BYTES_MAX,
             open: false,
