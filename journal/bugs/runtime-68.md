@@ -6,6 +6,8 @@
 
 **Fix.** While no registrar answers, each try doubles their number, up to 512. So a claim lies with the first candidates that answer, which is where a fresh view claims. Builders do the same.
 
+A second tester showed that an answer from a further candidate then ended the asking of the first 16, so a cut of 2.5 s let a twin decide (real). They are now asked for as long as none of them has answered, as before (`a_run_claims_at_its_registrars_after_a_short_cut_although_others_have_answered`, which failed).
+
 **What is left** is [runtime-21](runtime-21.md), which includes 16 small validators that answer and keep nothing.
 
 **Test.** `a_second_process_finds_the_claim_of_one_whose_registrars_are_all_down`, which failed before.

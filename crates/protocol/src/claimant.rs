@@ -51,8 +51,10 @@ pub(crate) struct Claimant {
     own: Claim,
     /// Whether it held the last slot.
     is_holder: bool,
-    /// Until when it may still be finding its peers.
+    /// Until when it is new to claiming, and may still be finding its peers.
     is_new_until: Time,
+    /// For a builder, until when it has only just joined, and cannot go by a part of the stake.
+    must_find_all_until: Time,
     /// When it last heard of a slot.
     heard_at: Time,
     /// Whether it has held no slot since a gap between announcements. The chain may have skipped a slot, or
@@ -125,7 +127,7 @@ impl Claimant {
         let run = env.rng.random();
         let mut claimant = Self::of_node(env, run, 0, false);
         claimant.own.is_builder = true;
-        claimant.is_new_until = joined + env.timing().slot() * NEW_FOR_SLOTS;
+        claimant.must_find_all_until = joined + env.timing().slot() * NEW_FOR_SLOTS;
         claimant
     }
 
@@ -135,6 +137,7 @@ impl Claimant {
             own: Claim { run, since: env.wall_time(), ..Claim::default() },
             is_holder: is_resumed,
             is_new_until: env.now() + env.timing().slot() * NEW_FOR_SLOTS,
+            must_find_all_until: Time::ZERO,
             heard_at: env.now(),
             may_be_replaced: false,
             first_slot,
@@ -170,7 +173,7 @@ impl Claimant {
         let ends_at = env.steady_at(info.deadline()).max(now + timing.slot());
         let asking = Asking::new(env, now);
         // A builder signs as soon as it may, so no registrar that it finds later can stop it.
-        let share = if self.own.is_builder { 1.0 } else { NEW_VIEW_SHARE };
+        let share = if now < self.must_find_all_until { 1.0 } else { NEW_VIEW_SHARE };
         let is_new = !self.is_holder && now < self.is_new_until;
         let insists_until = match is_new && self.own.is_builder {
             true => (now + timing.notice() / INSISTS_IN).min(env.steady_at(info.start)),
@@ -346,9 +349,14 @@ impl Round {
         if asking.answered.is_empty() {
             asking.doublings = asking.tries.min(DOUBLINGS_MAX);
         }
-        for peer in registrars(env, &self.info).take(REGISTRARS << asking.doublings) {
+        // The first ones may only be cut off, and a rival that reaches them goes no further.
+        let are_first_silent =
+            !registrars(env, &self.info).take(REGISTRARS).any(|it| asking.answered.contains(&it));
+        let peers = registrars(env, &self.info).take(REGISTRARS << asking.doublings);
+        for (place, peer) in peers.enumerate() {
             let asked = asking.asked.entry(peer).or_default();
             if asking.answered.is_empty()
+                || (are_first_silent && place < REGISTRARS)
                 || (*asked < TRIES_MAX && !asking.answered.contains(&peer))
             {
                 *asked += 1;
@@ -384,7 +392,9 @@ impl Round {
         let is_in_touch = self.asking.is_in_touch(env);
         let has_waited = self.asking.asked.values().any(|&tries| tries > TRIES_AWAITED)
             || (self.asking.tries > TRIES_AWAITED && !self.asking.answered.is_empty());
-        let has_many = 2 * self.asking.answered.len() > self.first_candidates(env).count();
+        // Further candidates are no rival's registrars if the first ones have only stalled.
+        let has_many = self.asking.doublings == 0
+            && 2 * self.asking.answered.len() > self.first_candidates(env).count();
         let may_go_on = env.now() >= self.insists_until && !self.is_astray(env);
         self.has_majority(env) || (may_go_on && ((has_waited && is_in_touch) || has_many))
     }

@@ -311,6 +311,20 @@ fn a_second_process_finds_the_claim_of_one_whose_registrars_are_all_down() {
 }
 
 #[test]
+fn a_run_claims_at_its_registrars_after_a_short_cut_although_others_have_answered() {
+    let (mut net, _) = running();
+    let claims = net.sent.iter().filter(|sent| sent.from == ME && claim_in(sent).is_some());
+    let registrars = Vec::from_iter(claims.map(|sent| sent.to));
+    let twin = add_host(&mut net);
+    let healed = net.population.chain.start_of(1) - NOTICE + ms(2500);
+    net.loses =
+        Box::new(move |sent| sent.at < healed && sent.from == ME && registrars.contains(&sent.to));
+    start(&mut net, twin, 0..1);
+    play(&mut net, 1);
+    assert!(net.verdict(ME, 1).is_none() || net.verdict(twin, 1).is_none());
+}
+
+#[test]
 fn a_registrar_cannot_feign_a_rival() {
     let (mut net, node) = running();
     net.announce(1);
@@ -395,6 +409,33 @@ fn a_new_builder_does_not_go_by_one_registrar_that_has_forgotten_its_claim() {
     assert_eq!(second.lock().role().right_to(0), Right::Refused);
 }
 
+#[test]
+fn a_standby_builder_outwaits_registrars_that_stall_although_others_answer() {
+    let mut net = TestNet::running_in(Population::new(NODES));
+    let (who, info) = (net.population.builder, net.population.chain.slot(3));
+    let [standby, first] = [1, 2].map(|run| {
+        let mut setup = net.population.setup(who, |_| true);
+        setup.secret = [run; 32];
+        Shared::new(Endpoint::new(setup, Builder::new()))
+    });
+    net.start(who, standby.clone());
+    net.announce(3);
+    net.start(who, first.clone());
+    net.give(who, Input::Claim(info.clone()));
+    net.run_for(ms(200));
+    assert_eq!(first.lock().role().right_to(3), Right::Granted);
+    let claims = net.sent.iter().filter(|sent| sent.from == who && claim_in(sent).is_some());
+    let (stalled, until) = (Vec::from_iter(claims.map(|sent| sent.to)), net.now + ms(1200));
+    net.loses = Box::new(move |sent| sent.at < until && stalled.contains(&sent.to));
+    net.hosts[who].machine = Some(Box::new(standby.clone()));
+    net.give(who, Input::Claim(info));
+    net.run_for(ms(1));
+    let right = || standby.lock().role().right_to(3);
+    assert_eq!(right(), Right::Pending);
+    (0..4000).take_while(|_| right() == Right::Pending).for_each(|_| net.run_for(ms(1)));
+    assert_eq!(right(), Right::Refused);
+}
+
 /// The right of a builder that joined so many slots before its first turn, and whose first candidates
 /// have next to no stake and have never been up.
 fn right_beside_absent_dust(slots_before: u32) -> Right {
@@ -409,7 +450,6 @@ fn right_beside_absent_dust(slots_before: u32) -> Right {
     let setup = net.population.setup(who, |peer| !dust.contains(&peer));
     let builder = Shared::new(Endpoint::new(setup, Builder::new()));
     net.start(who, builder.clone());
-    net.give(who, Input::Joined(Vec::new()));
     net.run_for(SLOT * slots_before);
     let slot = u64::from(slots_before) + 1;
     net.announce(slot);
@@ -419,7 +459,7 @@ fn right_beside_absent_dust(slots_before: u32) -> Right {
 }
 
 #[test]
-fn a_builder_that_has_long_been_joined_is_not_new_at_its_first_turn() {
+fn absent_dust_costs_a_builder_that_has_long_been_joined_no_turn() {
     assert_eq!(right_beside_absent_dust(2), Right::Granted);
 }
 
