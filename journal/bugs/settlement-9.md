@@ -16,7 +16,7 @@ With shorter terms, or while Ethereum has no finality, the handover itself check
 | Send each such root again from the handover's account, with a guessed limit on gas | All stories pass, but eight runs of ten faulty terms have 2,200 reverts in place of 506. A copy that is mined before another account's earlier handover still guards nothing. |
 | Check in the handover's transaction | All stories pass. |
 
-**Limits.** A handover at its deadline checks nothing, since the contract would die. One names the last 2,048 roots at most, and has then waited for 17 minutes or more. A relay knows only its own gateway's puts.
+**Limits.** A handover at its deadline checks nothing, since the contract would die. One names the last 2,048 roots at most, and has then waited for 17 minutes or more. A relay knows only its own gateway's puts, which the marked `a_deep_reorganisation_shuts_out_no_root_of_another_gateway` shows.
 
 **Test.** `a_deep_reorganisation_shuts_out_no_root_of_a_long_term`, its twin `…_of_a_short_term`, `handovers_wait_for_the_roots_…`, `an_undone_handover_…` and `settling_one_payload_…`, in `crates/relay/tests/stories`. The case `settlement_after_a_reorganisation` runs the check on a real EVM.
 

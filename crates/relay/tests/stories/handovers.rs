@@ -233,8 +233,9 @@ fn a_certificate_that_only_a_dead_source_may_have_delays_no_later_term() {
 }
 
 /// One account sends a root a whole term of so many `slots` late, and another is to send the handover.
-/// Five minutes later a reorganisation undoes both, and loses the root's transaction.
-fn undo_a_late_root(slots: u64) {
+/// Five minutes later a reorganisation undoes both, and loses the root's transaction. Unless the put
+/// `is_shared`, the second relay's gateway does not have it until then.
+fn undo_a_late_root(slots: u64, is_shared: bool) {
     play(DAY_S, async |world| {
         let slot = world.put();
         world.begin_term(1, DAY_S);
@@ -245,6 +246,9 @@ fn undo_a_late_root(slots: u64) {
         world.state().gateway.uncertified.clear();
         world.expect_settled_within(3 * BLOCK_S).await;
         first.abort();
+        if !is_shared {
+            world.state().gateway.puts.remove(&slot);
+        }
         world.state().gateway.next_slot += slots;
         world.begin_term(2, DAY_S);
         world.start_relay(1);
@@ -254,6 +258,7 @@ fn undo_a_late_root(slots: u64) {
             state.chain.undo(state.chain.blocks.len() - kept, false);
             state.chain.pool.retain(|(account, _), _| *account != 0);
             state.chain.mine(state.now());
+            state.gateway.puts.insert(slot);
         }
         pass(10 * BLOCK_S).await;
         assert!(world.unsettled().is_empty(), "BROKEN: the handover has shut out the undone root");
@@ -263,12 +268,18 @@ fn undo_a_late_root(slots: u64) {
 
 #[test]
 fn a_deep_reorganisation_shuts_out_no_root_of_a_long_term() {
-    undo_a_late_root(7200);
+    undo_a_late_root(7200, true);
 }
 
 #[test]
 fn a_deep_reorganisation_shuts_out_no_root_of_a_short_term() {
-    undo_a_late_root(15);
+    undo_a_late_root(15, true);
+}
+
+#[test]
+#[ignore = "known bug settlement-9: BROKEN: the handover has shut out the undone root"]
+fn a_deep_reorganisation_shuts_out_no_root_of_another_gateway() {
+    undo_a_late_root(15, false);
 }
 
 #[test]
