@@ -420,6 +420,7 @@ fn a_standby_builder_outwaits_registrars_that_stall_although_others_answer() {
     });
     net.start(who, standby.clone());
     net.announce(3);
+    net.run_for(ms(1));
     net.start(who, first.clone());
     net.give(who, Input::Claim(info.clone()));
     net.run_for(ms(200));
@@ -429,10 +430,11 @@ fn a_standby_builder_outwaits_registrars_that_stall_although_others_answer() {
     net.loses = Box::new(move |sent| sent.at < until && stalled.contains(&sent.to));
     net.hosts[who].machine = Some(Box::new(standby.clone()));
     net.give(who, Input::Claim(info));
-    net.run_for(ms(1));
     let right = || standby.lock().role().right_to(3);
-    assert_eq!(right(), Right::Pending);
-    (0..4000).take_while(|_| right() == Right::Pending).for_each(|_| net.run_for(ms(1)));
+    for _ in 0..4000 {
+        assert_ne!(right(), Right::Granted, "it would sign at once");
+        net.run_for(ms(1));
+    }
     assert_eq!(right(), Right::Refused);
 }
 
