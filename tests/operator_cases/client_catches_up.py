@@ -1,7 +1,6 @@
-"""Syncs take 300 ms. A client is back after six minutes, and sends what it missed. The live slot is decided in time.
+"""Syncs take 300 ms. A client is back after six minutes, and sends what it missed. The live slot is decided in time."""
 
-A node leaves 150 ms to spare, so only one that the machine holds up for most of that may be late, and by no more.
-"""
+# Runs alone, because the node leaves only 150 ms to spare.
 
 import json
 import os
@@ -13,7 +12,6 @@ from harness import about, check, folder, passed, wait_for
 from upsets import (
     Companion,
     allow_sync_faults,
-    held_up_s,
     made_up_slot,
     note_syncs,
     set_clock,
@@ -23,8 +21,6 @@ from upsets import (
     syncs_of,
     verdict_of,
 )
-
-WATCHED_UNTIL_S = 6
 
 allow_sync_faults()
 others = [{"validator": str(number), "key": "0x" + os.urandom(32).hex()} for number in range(2, 6)]
@@ -53,14 +49,12 @@ def check_verdict(number, missed):
     for slot in slots:
         companion.announce(node, slot)
         time.sleep(0.005)
-    sleep_until(start + 3.5)
-    [held_s] = held_up_s([node], start + WATCHED_UNTIL_S)
+    sleep_until(start)
     wait_for("it has a verdict", lambda: isinstance(verdict_of(node, slots[-1]), dict), 20)
     after_s = wait_for("which is timed", lambda: node.metric('verdict_seconds_sum{verdict="unavailable"}'))
     syncs = len(syncs_of(node, "log"))
     check(syncs == 1, f"with {missed} to make up, only the live slot takes a sync: {syncs}")
-    is_excused = held_s > 0.1 and min(after_s, WATCHED_UNTIL_S) - held_s <= 4
-    check(after_s <= 4 or is_excused, f"its verdict is in time: at {after_s:.2f} s, held up for {held_s:.2f} s")
+    check(after_s <= 4, f"its verdict is in time: at {after_s:.2f} s")
     companion.member.kill(wipe=True)
     (folder / f"{companion.member.name}.key").unlink()
 
