@@ -638,7 +638,7 @@ An independent check read every change to an existing test. Its judgements are m
 | `client_catches_up` | An excuse for a machine that holds the node up was judged looser, and has been taken out again. The case now runs alone, and also counts its syncs. |
 | `crowded_table` and `crowded_boot_table` | **Narrower** in workload. The stranger has left the validators' /16, where `SECURITY.md` promises nothing, and where the old form failed 1 run in 60. That case now has no test ([open-15](bugs/open-15.md)). |
 | `a_queue_is_read_from_an_archive_that_is_mounted_late` | **Loosened** before the restart, where it allows 503. The manual asks for that restart. Stricter after it. As the check asked, it now demands the 503, and that a new put is refused. |
-| `slow_backfill` | As strict in its own demands. The wait that left its set-up had failed on a long 206, which is now [a lead](bugs/README.md#leads). |
+| `slow_backfill` | As strict in its own demands. The wait that left its set-up had failed on a long 206, which is now [custody-97](bugs/custody-97.md). |
 | `a_proof_is_sought_past_a_pointer_to_a_false_listing` | As strict, but it copies the route's steps, and so would pass if the route omitted one. |
 | `an_offer_that_a_copy_has_just_missed_cuts_no_line` | As strict. Its set-up waits a slot longer, so that the copy has a stamp. The snapshot's form is marked. |
 | The two tests of the collector's timer | The timer is gone. One test now asks a whole collector for a day, and settlement-40 is marked. |

@@ -59,7 +59,6 @@ These are suspicions from reading, or things seen once. None has a test that fai
 - After a failback, peers that had moved kept stale addresses for four slots.
 - After a restore, gateways logged "damaged, and cannot be mended" of slots that could be read later.
 - On a chain with many empty slots, a validator's first start after the upgrade took eight slots.
-- Four new nodes on a chain with 300 rejected slots said 200 for 0.4 s, and then 206 for about 140 s, while they voted (real, in the set-up of `slow_backfill`, which no longer waits for 200). The cause was not traced.
 - `useradd larkspur` may fail while the old unit's dynamic user is running.
 - One stuck put that bb811bb2 queued may hold up the durable puts of all clients in its namespace.
 - For 20 s after a full archive has room again, `/health` still says that puts are refused.

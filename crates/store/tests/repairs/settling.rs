@@ -195,6 +195,32 @@ fn a_withheld_blob_leaves_nodes_ready_among_silent_colluders() {
     assert_stay_ready(&mut net, 0..4, 96..120);
 }
 
+/// Four new nodes join a chain that has rejected so many `slots`, and are to be ready two slots later.
+fn launch_after_rejected(slots: u64) {
+    let mut net = network(0, Timing::DEFAULT, [set(0, 0..4)]);
+    net.chain.genesis = net.chain.genesis - SLOT * slots as u32;
+    net.decisions = (0..slots).map(|slot| (slot, None)).collect();
+    (net.without_client, net.decides) = (0..4, false);
+    for who in 0..4 {
+        net.give(who, Input::Joined((0..slots).map(|slot| net.chain.slot(slot)).collect()));
+        (0..slots).for_each(|slot| net.give(who, Input::Decided { slot, accepted: None }));
+    }
+    net.run_until(12 * slots - 1);
+    net.without_client = 0..0;
+    assert_stay_ready(&mut net, 0..4, 12 * (slots + 2)..12 * (slots + 4));
+}
+
+#[test]
+fn a_new_network_gets_ready_after_a_few_rejected_slots() {
+    launch_after_rejected(3);
+}
+
+#[test]
+#[ignore = "known bug custody-97: is unready at"]
+fn a_new_network_gets_ready_after_an_hour_of_rejected_slots() {
+    launch_after_rejected(290);
+}
+
 const RESTART_S: u64 = 12 * 563 + 7;
 
 /// The chain has rejected 250 slots, and has then stood still for an hour. Four new nodes learn of those slots,
