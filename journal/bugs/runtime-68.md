@@ -4,9 +4,18 @@
 
 **Cause.** A view keeps peers that are down, so the first run claimed only at the dead. It greeted further peers, and went on when they answered. The second had never known the dead, and claimed where the first had left nothing.
 
-**Fix.** While no registrar answers, each try doubles their number, up to 512. So a claim lies with the first candidates that answer, which is where a fresh view claims. Builders do the same.
+**Fix.** While no registrar answers, each try goes to twice as many candidates, up to 512. So a claim lies with the first candidates that answer, which is where a fresh view claims. Builders do the same.
+The answers of these spares can show a rival, and have no other effect, so a right comes exactly when it did before.
 
-A second tester showed that an answer from a further candidate then ended the asking of the first 16, so a cut of 2.5 s let a twin decide (real). They are now asked for as long as none of them has answered, as before (`a_run_claims_at_its_registrars_after_a_short_cut_although_others_have_answered`, which failed).
+**Tried.** The first fix made them registrars like the others, and testers broke that three times on real processes. Each has a story that failed.
+
+| A spare's answer | Result | Story |
+|---|---|---|
+| ended the asking of the first 16 | A twin decided after a cut of 2.5 s. | `a_run_claims_at_its_registrars_after_a_short_cut_although_others_have_answered` |
+| counted towards a majority | A standby builder signed while the 16 stalled for 0.7 s. | `a_standby_builder_outwaits_registrars_that_stall_although_others_answer` |
+| came first after a long cut, and ended the wait | A builder signed just before the 16 showed its standby's claim. | `a_builder_that_is_back_from_a_cut_hears_its_registrars_although_others_are_nearer` |
+
+Mending the first two one by one left the third.
 
 **What is left** is [runtime-21](runtime-21.md), which includes 16 small validators that answer and keep nothing.
 

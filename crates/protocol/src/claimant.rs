@@ -12,6 +12,7 @@
 //! - If one honest registrar answers two runs in time, one of them at most has the right to a slot.
 //! - Nothing that peers say keeps the only run of a validator from a slot, and neither does the silence of most.
 //! - Views differ, so a run goes on asking until most of the *first* candidates, which are the same for all, have answered.
+//! - While no registrar answers, further peers get the claim too. Their answers can take a right away, and never hasten one.
 //! - Waiting is counted in tries and not in time, so a pause does not pass for the registrars' silence.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -102,17 +103,30 @@ struct Asking {
     next_try: Option<Time>,
     /// [`Env::hellos_answered`] at the first try.
     heard_before: u64,
-    /// How often the number of registrars has doubled, because none of them answered.
-    doublings: u32,
     /// How often each registrar has been asked.
     asked: BTreeMap<Validator, u32>,
     answered: BTreeSet<Validator>,
+    /// How often the number of candidates that get the question has doubled, and the spares that have answered.
+    doublings: u32,
+    spares: BTreeSet<Validator>,
     unsent: Vec<Validator>,
 }
 
 impl Asking {
     fn new(env: &mut Env, first_try: Time) -> Self {
         Self { nonce: env.rng.random(), next_try: Some(first_try), ..Self::default() }
+    }
+
+    /// Queues the question for the *spares*, who follow the registrars among the candidates `in_view`. A view
+    /// keeps peers that are down, and a rival that never had those in its own claims at the next ones.
+    fn leave_with_spares(&mut self, in_view: impl Iterator<Item = Validator>) {
+        if self.spares.is_empty() {
+            self.doublings = self.tries.min(DOUBLINGS_MAX);
+        } else if self.tries >= self.doublings + TRIES_MAX {
+            return;
+        }
+        let spares = in_view.take(REGISTRARS << self.doublings).skip(REGISTRARS);
+        self.unsent.extend(spares.filter(|spare| !self.spares.contains(spare)));
     }
 
     /// Whether a datagram has got to some peer, and its answer back, since the first try.
@@ -209,12 +223,18 @@ impl Claimant {
         for bytes in claims.chunks(Claim::BYTES).take(RUNS_KEPT) {
             Claim::from_bytes(bytes).into_iter().for_each(|rival| self.consider(env, rival));
         }
-        for Round { asking, .. } in &mut self.rounds {
-            if asking.nonce == nonce && asking.asked.contains_key(&from) {
+        let mut is_registrar = false;
+        for Round { asking, .. } in self.rounds.iter_mut().filter(|it| it.asking.nonce == nonce) {
+            if asking.asked.contains_key(&from) {
                 asking.answered.insert(from);
+                is_registrar = true;
+            } else {
+                asking.spares.insert(from);
             }
         }
-        self.advance(env);
+        if is_registrar {
+            self.advance(env);
+        }
     }
 
     /// Acts on what may be another run's claim.
@@ -345,18 +365,12 @@ impl Round {
         if asking.tries == 0 {
             asking.heard_before = env.hellos_answered;
         }
-        // A view keeps peers that are down, and a rival's may never have had them.
         if asking.answered.is_empty() {
-            asking.doublings = asking.tries.min(DOUBLINGS_MAX);
+            asking.leave_with_spares(registrars(env, &self.info));
         }
-        // The first ones may only be cut off, and a rival that reaches them goes no further.
-        let are_first_silent =
-            !registrars(env, &self.info).take(REGISTRARS).any(|it| asking.answered.contains(&it));
-        let peers = registrars(env, &self.info).take(REGISTRARS << asking.doublings);
-        for (place, peer) in peers.enumerate() {
+        for peer in registrars(env, &self.info).take(REGISTRARS) {
             let asked = asking.asked.entry(peer).or_default();
             if asking.answered.is_empty()
-                || (are_first_silent && place < REGISTRARS)
                 || (*asked < TRIES_MAX && !asking.answered.contains(&peer))
             {
                 *asked += 1;
@@ -392,9 +406,7 @@ impl Round {
         let is_in_touch = self.asking.is_in_touch(env);
         let has_waited = self.asking.asked.values().any(|&tries| tries > TRIES_AWAITED)
             || (self.asking.tries > TRIES_AWAITED && !self.asking.answered.is_empty());
-        // Further candidates are no rival's registrars if the first ones have only stalled.
-        let has_many = self.asking.doublings == 0
-            && 2 * self.asking.answered.len() > self.first_candidates(env).count();
+        let has_many = 2 * self.asking.answered.len() > self.first_candidates(env).count();
         let may_go_on = env.now() >= self.insists_until && !self.is_astray(env);
         self.has_majority(env) || (may_go_on && ((has_waited && is_in_touch) || has_many))
     }
@@ -421,7 +433,7 @@ fn candidates(me: Validator, info: &SlotInfo) -> impl Iterator<Item = Validator>
     validators.chain(builder).filter(move |&peer| peer != me)
 }
 
-/// The candidates that are in the view. The first [`REGISTRARS`] of them are asked, and more if none answers.
+/// The candidates that are in the view. The first [`REGISTRARS`] of them are asked.
 fn registrars(env: &Env, info: &SlotInfo) -> impl Iterator<Item = Validator> {
     candidates(env.me().validator, info).filter(|&peer| env.view().is_validated(peer))
 }

@@ -7,7 +7,7 @@ use super::ms;
 /// The peers at which a run claims each slot. Where 65% are hostile or down, one validator in a
 /// thousand has no honest one, and a second run of that one could be hidden.
 pub const REGISTRARS: usize = 16;
-/// How often their number doubles, once with each try that none of them has answered.
+/// How often the number of peers that get a claim doubles, once with each try that none of them has answered.
 pub const DOUBLINGS_MAX: u32 = 5;
 /// The time between the first tries, and between the later ones.
 pub const TRY_GAPS: (Duration, Duration) = (ms(220), ms(880));

@@ -1,11 +1,12 @@
 //! Several runs of one validator or builder, of which one at most may act in a slot.
 
+mod builders;
+
 use std::ops::Range;
-use std::sync::Arc;
 use std::time::Duration;
 
-use larkspur_protocol::{Builder, DiskReply, Endpoint, Input, LogEnd, Node, Right, Tenure};
-use larkspur_wire::{Claim, Message, NOTICE, Reason, SLOT, Time, ValidatorSet};
+use larkspur_protocol::{DiskReply, Endpoint, Input, LogEnd, Node, Tenure};
+use larkspur_wire::{Claim, Message, NOTICE, Reason, SLOT, Time};
 
 use crate::support::{Fixtures, Host, Population, Sent, Shared, TestNet, Who, blob, ms};
 
@@ -337,138 +338,6 @@ fn a_registrar_cannot_feign_a_rival() {
     }
     net.finish();
     assert!(net.verdict(ME, 1).is_some() && !node.lock().role().must_give_way());
-}
-
-#[test]
-fn a_builder_that_has_lost_its_folder_has_no_right_to_a_slot_that_it_had_claimed() {
-    let mut net = TestNet::running_in(Population::new(NODES));
-    let who = net.population.builder;
-    let rights = [(1, 0), (2, 0), (3, 1)].map(|(run, slot)| {
-        net.announce(slot);
-        let mut setup = net.population.setup(who, |_| true);
-        setup.secret = [run; 32];
-        let builder = Shared::new(Endpoint::new(setup, Builder::new()));
-        net.start(who, builder.clone());
-        net.give(who, Input::Claim(net.population.chain.slot(slot)));
-        net.run_for(ms(200));
-        builder.lock().role().right_to(slot)
-    });
-    assert_eq!(rights, [Right::Granted, Right::Refused, Right::Granted]);
-}
-
-#[test]
-fn a_new_builder_waits_until_it_has_found_one_of_its_registrars() {
-    let mut net = TestNet::running_in(Population::new(NODES));
-    let (who, mut registrars) = (net.population.builder, Vec::new());
-    net.announce(0);
-    let builders = [1, 2].map(|run| {
-        let mut setup = net.population.setup(who, |peer| !registrars.contains(&peer));
-        setup.secret = [run; 32];
-        let builder = Shared::new(Endpoint::new(setup, Builder::new()));
-        net.start(who, builder.clone());
-        net.give(who, Input::Claim(net.population.chain.slot(0)));
-        net.run_for(ms(200));
-        let claims = net.sent.iter().filter(|sent| claim_in(sent).is_some());
-        registrars = Vec::from_iter(claims.filter_map(|sent| net.population.at(sent.to)));
-        builder
-    });
-    let rights = || builders.each_ref().map(|it| it.lock().role().right_to(0));
-    assert_eq!(rights(), [Right::Granted, Right::Pending]);
-    (0..NODES).for_each(|peer| net.give(who, Input::Peer(net.population.contacts[peer])));
-    for _ in 0..2000 {
-        net.run_for(ms(1));
-        assert_ne!(rights()[1], Right::Granted, "it would sign at once");
-    }
-    assert_eq!(rights(), [Right::Granted, Right::Refused]);
-}
-
-#[test]
-fn a_new_builder_does_not_go_by_one_registrar_that_has_forgotten_its_claim() {
-    let mut net = TestNet::running_in(Population::new(NODES));
-    let who = net.population.builder;
-    net.announce(0);
-    let start = |net: &mut TestNet, run, unknown: &[Who]| {
-        let mut setup = net.population.setup(who, |peer| !unknown.contains(&peer));
-        setup.secret = [run; 32];
-        let builder = Shared::new(Endpoint::new(setup, Builder::new()));
-        net.start(who, builder.clone());
-        net.give(who, Input::Claim(net.population.chain.slot(0)));
-        net.run_for(ms(200));
-        builder
-    };
-    start(&mut net, 1, &[]);
-    let claims = net.sent.iter().filter(|sent| sent.from == who && claim_in(sent).is_some());
-    let mut registrars = Vec::from_iter(claims.filter_map(|sent| net.population.at(sent.to)));
-    let restarted = registrars[0];
-    registrars.retain(|&it| it != restarted);
-    net.start_node(restarted, |_| true);
-    let second = start(&mut net, 2, &registrars);
-    assert_eq!(second.lock().role().right_to(0), Right::Pending);
-    (0..NODES).for_each(|peer| net.give(who, Input::Peer(net.population.contacts[peer])));
-    net.run_for(ms(1000));
-    assert_eq!(second.lock().role().right_to(0), Right::Refused);
-}
-
-#[test]
-fn a_standby_builder_outwaits_registrars_that_stall_although_others_answer() {
-    let mut net = TestNet::running_in(Population::new(NODES));
-    let (who, info) = (net.population.builder, net.population.chain.slot(3));
-    let [standby, first] = [1, 2].map(|run| {
-        let mut setup = net.population.setup(who, |_| true);
-        setup.secret = [run; 32];
-        Shared::new(Endpoint::new(setup, Builder::new()))
-    });
-    net.start(who, standby.clone());
-    net.announce(3);
-    net.run_for(ms(1));
-    net.start(who, first.clone());
-    net.give(who, Input::Claim(info.clone()));
-    net.run_for(ms(200));
-    assert_eq!(first.lock().role().right_to(3), Right::Granted);
-    let claims = net.sent.iter().filter(|sent| sent.from == who && claim_in(sent).is_some());
-    let (stalled, until) = (Vec::from_iter(claims.map(|sent| sent.to)), net.now + ms(1200));
-    net.loses = Box::new(move |sent| sent.at < until && stalled.contains(&sent.to));
-    net.hosts[who].machine = Some(Box::new(standby.clone()));
-    net.give(who, Input::Claim(info));
-    let right = || standby.lock().role().right_to(3);
-    for _ in 0..4000 {
-        assert_ne!(right(), Right::Granted, "it would sign at once");
-        net.run_for(ms(1));
-    }
-    assert_eq!(right(), Right::Refused);
-}
-
-/// The right of a builder that joined so many slots before its first turn, and whose first candidates
-/// have next to no stake and have never been up.
-fn right_beside_absent_dust(slots_before: u32) -> Right {
-    let mut population = Population::new(NODES);
-    let who = population.builder;
-    let dust = Vec::from_iter((0..16).map(|step| (who + step * 2_654_435_761) % NODES));
-    let stake = |peer| if dust.contains(&peer) { 1 } else { 1_000_000 };
-    let members = (0..NODES).map(|peer| (population.identity(peer), stake(peer)));
-    population.chain.sets = vec![Arc::new(ValidatorSet::staked(0, members).unwrap())];
-    let mut net = TestNet::running_in(population);
-    dust.iter().for_each(|&peer| net.stop(peer));
-    let setup = net.population.setup(who, |peer| !dust.contains(&peer));
-    let builder = Shared::new(Endpoint::new(setup, Builder::new()));
-    net.start(who, builder.clone());
-    net.run_for(SLOT * slots_before);
-    let slot = u64::from(slots_before) + 1;
-    net.announce(slot);
-    net.give(who, Input::Claim(net.population.chain.slot(slot)));
-    net.run_for(NOTICE / 2);
-    builder.lock().role().right_to(slot)
-}
-
-#[test]
-fn absent_dust_costs_a_builder_that_has_long_been_joined_no_turn() {
-    assert_eq!(right_beside_absent_dust(2), Right::Granted);
-}
-
-#[test]
-#[ignore = "known bug runtime-67: it loses its turn"]
-fn absent_dust_costs_a_builder_no_turn_just_after_its_start() {
-    assert!(right_beside_absent_dust(0) == Right::Granted, "it loses its turn");
 }
 
 /// Each side looks to its run as the whole network does when the other side is hostile and silent.
