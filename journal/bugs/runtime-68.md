@@ -5,7 +5,7 @@
 **Cause.** A view keeps peers that are down, so the first run claimed only at the dead. It greeted further peers, and went on when they answered. The second had never known the dead, and claimed where the first had left nothing.
 
 **Fix.** While no registrar answers, each try goes to twice as many candidates, up to 512. So a claim lies with the first candidates that answer, which is where a fresh view claims. Builders do the same.
-The answers of these spares can show a rival, and have no other effect, so a right comes exactly when it did before.
+The answers of these spares can show a rival, and have no other effect, so a right comes no sooner than before.
 
 **Tried.** The first fix made them registrars like the others, and testers broke that three times on real processes. Each has a story that failed.
 

@@ -103,6 +103,8 @@ struct Asking {
     next_try: Option<Time>,
     /// [`Env::hellos_answered`] at the first try.
     heard_before: u64,
+    /// How many tries it has made while it was in touch. Earlier ones may all have been lost in a cut.
+    tries_in_touch: u32,
     /// How often each registrar has been asked.
     asked: BTreeMap<Validator, u32>,
     answered: BTreeSet<Validator>,
@@ -328,10 +330,11 @@ impl Claimant {
                 round.try_again(env);
             }
             if is_deaf {
-                round.asking.tries = 0;
+                (round.asking.tries, round.asking.tries_in_touch) = (0, 0);
                 round.asking.asked.values_mut().for_each(|tries| *tries = 0);
             }
-            let gap = if round.asking.tries < TRIES_MAX { TRY_GAPS.0 } else { TRY_GAPS.1 };
+            let is_early = round.asking.tries < TRIES_MAX || round.asking.tries_in_touch == 1;
+            let gap = if is_early { TRY_GAPS.0 } else { TRY_GAPS.1 };
             let goes_on = is_needed && now < round.ends_at && !round.has_majority(env);
             round.asking.next_try = goes_on.then_some(now + gap);
         }
@@ -388,6 +391,7 @@ impl Round {
             );
         }
         asking.tries += 1;
+        asking.tries_in_touch += u32::from(asking.is_in_touch(env));
     }
 
     /// The candidates at which a run with a full view claims.
@@ -403,7 +407,8 @@ impl Round {
 
     /// Whether the run may go on. It cannot insist on a majority, because most peers may be hostile.
     fn is_answered(&self, env: &Env) -> bool {
-        let is_in_touch = self.asking.is_in_touch(env);
+        // If only a hello shows that it is in touch, the registrars first get one try's time to answer.
+        let is_in_touch = !self.asking.answered.is_empty() || self.asking.tries_in_touch > 1;
         let has_waited = self.asking.asked.values().any(|&tries| tries > TRIES_AWAITED)
             || (self.asking.tries > TRIES_AWAITED && !self.asking.answered.is_empty());
         let has_many = 2 * self.asking.answered.len() > self.first_candidates(env).count();

@@ -139,9 +139,8 @@ fn absent_dust_costs_a_builder_no_turn_just_after_its_start() {
     assert!(right_beside_absent_dust(0) == Right::Granted, "it loses its turn");
 }
 
-#[test]
-fn a_builder_that_is_back_from_a_cut_hears_its_registrars_although_others_are_nearer() {
-    let mut net = TestNet::running_in(Population::new(NODES));
+/// Starts a builder that holds slot 0. Its standby claims slot 1, and it is then about to do so itself.
+fn start_and_lose_slot_1(net: &mut TestNet) -> Shared<Endpoint<Builder>> {
     let who = net.population.builder;
     let [first, standby] = [1, 2].map(|run| {
         let mut setup = net.population.setup(who, |_| true);
@@ -153,17 +152,24 @@ fn a_builder_that_is_back_from_a_cut_hears_its_registrars_although_others_are_ne
     net.give(who, Input::Claim(net.population.chain.slot(0)));
     net.announce(1);
     net.run_for(ms(1));
-    let claims = net.sent.iter().filter(|sent| sent.from == who && claim_in(sent).is_some());
-    let registrars = Vec::from_iter(claims.filter_map(|sent| net.population.at(sent.to)));
     net.start(who, standby.clone());
     net.give(who, Input::Claim(net.population.chain.slot(1)));
     net.run_for(ms(200));
     assert_eq!(standby.lock().role().right_to(1), Right::Granted);
-
-    let healed = net.now + ms(3000);
-    net.loses = Box::new(move |sent| sent.from == who && sent.at < healed);
     net.hosts[who].machine = Some(Box::new(first.clone()));
     net.give(who, Input::Claim(net.population.chain.slot(1)));
+    first
+}
+
+#[test]
+fn a_builder_that_is_back_from_a_cut_hears_its_registrars_although_others_are_nearer() {
+    let mut net = TestNet::running_in(Population::new(NODES));
+    let who = net.population.builder;
+    let first = start_and_lose_slot_1(&mut net);
+    let claims = net.sent.iter().filter(|sent| sent.from == who && claim_in(sent).is_some());
+    let registrars = Vec::from_iter(claims.filter_map(|sent| net.population.at(sent.to)));
+    let healed = net.now + ms(3000);
+    net.loses = Box::new(move |sent| sent.from == who && sent.at < healed);
     for _ in 0..5000 {
         // The registrars take 100 ms longer over the first try that gets out.
         if !net
@@ -173,6 +179,28 @@ fn a_builder_that_is_back_from_a_cut_hears_its_registrars_although_others_are_ne
         {
             registrars.iter().for_each(|&it| net.hosts[it].paused_until = net.now + ms(100));
         }
+        net.run_for(ms(1));
+        assert_ne!(first.lock().role().right_to(1), Right::Granted, "it would sign at once");
+    }
+    assert_eq!(first.lock().role().right_to(1), Right::Refused);
+}
+
+/// Hellos get through a try earlier than claims do.
+#[test]
+fn a_hello_after_a_cut_gives_no_right_before_the_registrars_have_been_asked_again() {
+    let mut net = TestNet::running_in(Population::new(NODES));
+    let who = net.population.builder;
+    let first = start_and_lose_slot_1(&mut net);
+    let (healed, mut claims_from) = (net.now + ms(3000), None);
+    net.loses = Box::new(move |sent| {
+        let is_claim = claim_in(sent).is_some();
+        if sent.from == who && sent.at >= healed && sent.hello().is_some() {
+            claims_from.get_or_insert(sent.at + ms(100));
+        }
+        let is_cut = sent.at < healed || (is_claim && claims_from.is_none_or(|at| sent.at < at));
+        sent.from == who && is_cut
+    });
+    for _ in 0..6000 {
         net.run_for(ms(1));
         assert_ne!(first.lock().role().right_to(1), Right::Granted, "it would sign at once");
     }
