@@ -29,6 +29,7 @@ use crate::gateway::Gateway;
 use crate::quota::Bill;
 use crate::refusal::PutRefusal;
 use crate::repeats::REPEATS_WITHIN;
+use crate::retrieval::archive::ArchiveError;
 use crate::retrieval::archive::outcomes::Outcome;
 use crate::ticket::SHARES;
 
@@ -160,8 +161,9 @@ impl Gateway {
     /// Looks for a recent put of `payload` of either kind, and confirms it from there.
     async fn past_of(&self, payload: &Payload, bill: &Bill) -> Result<Past, PutRefusal> {
         let id = payload.id();
-        let first_slot = match self.outcomes.stored(id).await? {
-            Some(Outcome::Published(place, start))
+        let was_whole = self.outcomes.is_whole();
+        let first_slot = match self.ledger.archive.outcome(id).await {
+            Ok(Outcome::Published(place, start))
                 if (self.clock)().since(start) < REPEATS_WITHIN
                     // A copy of a live archive may have the outcome, and lack the payload.
                     && self.keeper.holds(&place, id.digest).await?
@@ -169,8 +171,12 @@ impl Gateway {
             {
                 return Ok(Past::Repeat(Outcome::Published(place, start)));
             }
-            Some(Outcome::Published(place, _)) => place.slot + 1,
-            _ => 0,
+            Ok(Outcome::Published(place, _)) if was_whole => place.slot + 1,
+            Ok(Outcome::Published(place, _)) => self.first_of_a_repeat().max(place.slot + 1),
+            Err(error @ ArchiveError::Unreachable) => return Err(error.into()),
+            Ok(Outcome::Failed(_)) | Err(ArchiveError::Missing) if was_whole => 0,
+            // A repair may yet bring back the success of an old put.
+            _ => self.first_of_a_repeat(),
         };
         self.ledger.check_identity().await?;
         let Some(slot) = self.copy_of(id).await? else {
@@ -184,12 +190,17 @@ impl Gateway {
         Ok(Past::Before(first_slot))
     }
 
-    /// The slot after those that are too old for a repeat, if a trail or a listing of `id` leads to them.
+    /// The slot after those that are too old for a repeat.
+    fn first_of_a_repeat(&self) -> u64 {
+        self.keeper.last_older_than(REPEATS_WITHIN).map_or(0, |old| old + 1)
+    }
+
+    /// The same, if a trail or a listing of `id` leads to older ones.
     fn first_after_old_copies(&self, id: PutId) -> u64 {
-        let Some(old) = self.keeper.last_older_than(REPEATS_WITHIN) else { return 0 };
-        let may_have_one = self.trails.get(id).is_some_and(|trail| trail.unseen <= old)
-            || self.keeper.listing_among(id, Duration::MAX, |slot| slot <= old).is_some();
-        if may_have_one { old + 1 } else { 0 }
+        let first = self.first_of_a_repeat();
+        let may_have_one = self.trails.get(id).is_some_and(|trail| trail.unseen < first)
+            || self.keeper.listing_among(id, Duration::MAX, |slot| slot < first).is_some();
+        if may_have_one { first } else { 0 }
     }
 
     /// The recent slot that lists `id`. A payload that was never offered here need not wait for the

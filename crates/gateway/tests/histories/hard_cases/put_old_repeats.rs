@@ -250,3 +250,19 @@ async fn a_young_put_of_the_last_release_outlasts_a_wipe() {
         demand(is_control, matches!(status, PutStatus::Published(_)), "it is given up");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_old_success_that_is_repaired_after_a_new_put_came_does_not_end_that() {
+    let (world, shelf, _) = world_and_files().await;
+    let running = world.start(&shelf, USUAL);
+    running.queue(&batch()).await;
+    sleep(OVER_AN_HOUR).await;
+    running.put(&Payload::new("takes the first one's trail away".into())).await;
+    let success = path(&failure_object().replace("failed", "published"));
+    let sound = shelf.disk.lock().objects.insert(success.clone(), "damaged".into()).unwrap();
+    running.queue(&batch()).await;
+    shelf.disk.lock().objects.insert(success, sound);
+    sleep(5 * SLOT).await;
+    let status = running.status(&batch()).await;
+    assert!(matches!(&status, Some(PutStatus::Published(it)) if it.slot > 5), "{status:?}");
+}

@@ -1,0 +1,13 @@
+# puts-46: a durable put took the repaired success of an old one for its own
+
+**Showed.** An archive was restored beside the live `data_dir`. Bytes that had been published over an hour before were put again while the outcomes were being repaired. The put got 202, and then `published` with the old commitment, which got 503 (real). A damaged old success did the same.
+
+**Cause.** A new put learns from the stored success which slots are too old for it. One that was missing or damaged told it nothing, and was then repaired.
+
+**Fix.** If the outcome is damaged, or the repairs of a start have not ended, only the last half hour's slots count for the new put. Nothing waits for the repairs.
+
+**Test.** `an_old_success_that_is_repaired_after_a_new_put_came_does_not_end_that`, which failed before, has the damage. Only the tester's script has the restore.
+
+**Cost.** Such a put's file names its first slot, so a rollback to bb811bb2 can hide it, as the changelog says.
+
+**Found by.** A tester, on real processes.
