@@ -6,7 +6,7 @@
 
 **Fix.** A put cannot fail before ten times `patience_s` have passed, or eight slots if it is over half a blob. One that is younger at the start is offered. An older one is *doubtful*, if only the archive has it or if `data_dir` is a copy. It is only looked for in the ledger, and ends as `published`, or as `failed` with "it may have been published". Its status waits for that.
 
-Two holes in this fix are [puts-42](puts-42.md) and [puts-44](puts-44.md).
+Three holes in this fix are [puts-42](puts-42.md), [puts-44](puts-44.md) and [puts-47](puts-47.md).
 
 **Open.** Snapshots of both folders look like a long stop, as in [archive-26](archive-26.md), and after that the queue must go on. So does a copy of both whose gateway is restarted again before its doubtful puts have ended (by reading).
 

@@ -4,7 +4,7 @@
 
 **Cause.** `cp` writes into the file that is there, which keeps its birth. The stamp was renewed only after offers, so the old one still fitted, and the copy passed for the original.
 
-**Fix.** The stamp is renewed after a failure is recorded, and before its status shows.
+**Narrowed.** The stamp is renewed after a failure is recorded, and before its status shows. That shows only a copy which overwrites the stamp. One that keeps newer files still revives the put, which is open as [puts-47](puts-47.md).
 
 **Test.** `a_copy_over_the_live_files_revives_no_put_that_failed_unoffered`.
 

@@ -4,7 +4,7 @@
 
 **Cause.** Only a status that found no success waited for the notes to give the archive its latest outcomes back. Since [puts-39](puts-39.md), a success is not the last word.
 
-**Fix.** Every status waits for that.
+**Narrowed.** Every status waits for that. It still happens if the backup has an older failure of the same bytes, which is open as [puts-48](puts-48.md).
 
 **Not covered.** That wait ends at the first slot that needs no repair. If a start was cut short amid its repairs, the next one finds the older losses only afterwards (by reading). To wait for a whole week's notes would refuse every status for long after each start.
 

@@ -8,7 +8,7 @@
 
 **Cost.** One more request for a made-up anchor, where another contract may hold the batch. A node that refuses JSON-RPC batches gives "not now" there, until `earlier` is set. A poster gains no way to stall nodes: it can do so already while `earlier` is unset, and while the node lacks a batch's block.
 
-**Open** for a pool that splits a JSON-RPC batch among its nodes. These were rejected by reading:
+**Open** for a pool with a node on another fork ([settlement-51](settlement-51.md)), and for one that splits a JSON-RPC batch among its nodes. For the second, these were rejected by reading:
 
 - A walk through the headers by number takes 7,200 calls for each made-up anchor.
 - Some clients cut a range of logs off at their head without an error.

@@ -4,7 +4,7 @@
 
 **Cause.** The check of [settlement-46](settlement-46.md) took any error for "the node has dropped this block's state".
 
-**Fix.** That now takes twelve failures in a row, in three rounds. After each round the node must answer the same call for its latest block, and show the batch's block. Otherwise the answer is "not now". If a fifth of the calls fail at random, about one read in a billion is still misled (derived).
+**Narrowed.** That now takes twelve failures in a row, in three rounds. After each round the node must answer the same call for its latest block, and show the batch's block. Otherwise the answer is "not now". If a fifth of the calls fail at random, about one read in a billion is still misled (derived). An outage of the old state alone misleads every read once it lasts a second, which is open as [settlement-52](settlement-52.md).
 
 **Rejected by reading.** Each client words "dropped" differently, and a poster could stall a node for good whose wording a list lacks. It could do so too if every error gave "not now".
 

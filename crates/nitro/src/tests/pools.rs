@@ -1,4 +1,4 @@
-//! A URL at which some calls fail, or reach a node that is behind.
+//! A URL at which some calls fail, or reach a node that is behind or on another fork.
 
 use std::sync::atomic::AtomicU32;
 
@@ -174,4 +174,74 @@ async fn a_pool_that_splits_requests_empties_no_batch() {
     });
     let judged = judge(splitting, NEW, None).await;
     assert!(judged != Ok(false), "BROKEN: a pool that splits a request empties a batch");
+}
+
+/// A node that left the chain before the batch's anchor. It has a block of every number, and no receipt.
+fn forked() -> impl Transport {
+    Node(|method, parameters: Value| {
+        Box::pin(async move {
+            let own = json!(Hex([6; 32]));
+            let is_foreign = |hash: &Value| *hash != own;
+            match method {
+                "eth_call" if parameters[1].get("blockHash").is_some_and(is_foreign) => {
+                    Err(refusal())
+                }
+                "eth_call" => Ok(json!(Data(vec![0; 64]))),
+                "eth_getBlockByHash" if is_foreign(&parameters[0]) => Ok(Value::Null),
+                _ => {
+                    let mut block = CHAIN.request(method, parameters).await?;
+                    block["hash"] = own;
+                    Ok(block)
+                }
+            }
+        }) as BoxFuture<_>
+    })
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "known bug settlement-51: BROKEN: a fork's final block empties a batch"]
+async fn a_forked_node_empties_no_batch_of_a_listed_contract() {
+    let certificate = NitroCertificate { anchor: [2; 32], proof: proof() };
+    let judge = async |faults| {
+        let ethereum = Ethereum(Arc::new(Mixed::new(settled(), forked(), faults)));
+        let contract = Contract { ethereum, earlier: Some(Vec::new()), ..settled().contract() };
+        contract.judge(&certificate, [9; 32]).await
+    };
+    assert_eq!(judge(0).await, Ok(true), "the control failed");
+    for faults in 1..1 << 8 {
+        let judged = judge(faults).await;
+        assert!(judged != Ok(false), "BROKEN: a fork's final block empties a batch: {faults:b}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "known bug settlement-51: BROKEN: a fork's history empties a batch"]
+async fn a_forked_node_empties_no_batch_of_an_unlisted_contract() {
+    let control = judge(CHAIN, NEW, None).await;
+    assert!(matches!(control, Err(Failure::NotNow(_))), "the control failed: {control:?}");
+    for faults in 1..1 << 12 {
+        let judged = judge(Mixed::new(CHAIN, forked(), faults), NEW, None).await;
+        assert!(judged != Ok(false), "BROKEN: a fork's history empties a batch: {faults:b}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "known bug settlement-52: BROKEN: an outage of old state empties a batch"]
+async fn an_outage_of_old_state_empties_no_batch() {
+    let judge_after = async |outage| {
+        let ends = Instant::now() + outage;
+        let provider = Node(move |method, parameters: Value| {
+            Box::pin(async move {
+                match parameters[1]["blockHash"] == json!(Hex([7; 32])) && Instant::now() < ends {
+                    true => Err(EthereumError::Unreachable("503".into())),
+                    false => CHAIN.request(method, parameters).await,
+                }
+            }) as BoxFuture<_>
+        });
+        judge(provider, NEW, Some(Vec::new())).await
+    };
+    let control = judge_after(Duration::from_millis(500)).await;
+    assert!(matches!(control, Err(Failure::NotNow(_))), "the control failed: {control:?}");
+    let judged = judge_after(Duration::from_mins(1)).await;
+    assert!(judged != Ok(false), "BROKEN: an outage of old state empties a batch");
 }

@@ -102,6 +102,17 @@ async fn a_copy_over_the_live_files_revives_no_put_that_failed_unoffered() {
     site.assert_stays_failed(&batch()).await;
 }
 
+#[tokio::test(start_paused = true)]
+#[ignore = "known bug puts-47: BROKEN: it is revived"]
+async fn a_copy_that_keeps_newer_files_revives_no_failed_put() {
+    // As with `cp -au`, only the files that are gone come back.
+    let keep_newer: WayBack = |files, mut copy| {
+        copy.extend(files.copy());
+        files.roll_back(copy);
+    };
+    restore_after_a_failure(Some(keep_newer), false).await;
+}
+
 /// Has a put fail under this `patience`, and restores the archive alone for a gateway with the most that is allowed.
 async fn restore_with_more_patience_than(patience: Duration) {
     let site = Site::new();

@@ -152,6 +152,37 @@ async fn a_status_waits_for_the_failure_that_a_restore_took_away() {
 }
 
 #[tokio::test(start_paused = true)]
+#[ignore = "known bug puts-48: BROKEN: it has the earlier put's status"]
+async fn an_older_failure_in_a_backup_hides_no_failure_of_a_repeat() {
+    for is_control in [true, false] {
+        let (world, shelf, _) = world_and_files().await;
+        let (running, failure) = (world.start(&shelf, USUAL), Outcome::Failed("late".into()));
+        sleep(SLOT).await;
+        let without_failure = shelf.disk.lock().objects.clone();
+        running.gateway.outcomes.record(batch().id(), 0, &failure).await.unwrap();
+        let backup = if is_control { without_failure } else { shelf.disk.lock().objects.clone() };
+        sleep(2 * SLOT).await;
+        running.queue(&batch()).await;
+        sleep(4 * SLOT).await;
+        assert_in_order(&running, &[batch()]).await;
+        running.gateway.outcomes.record(batch().id(), 99, &failure).await.unwrap();
+        assert!(matches!(running.status(&batch()).await, Some(PutStatus::Failed(_))), "set-up");
+        drop(running);
+        shelf.disk.lock().objects = backup;
+        let running = world.start(&shelf, USUAL);
+        let mut was_published = false;
+        for _ in 0..36 {
+            let status = running.gateway.status(batch().id()).await;
+            was_published |= matches!(status, Ok(Some(PutStatus::Published(_))));
+            sleep(SECOND).await;
+        }
+        let status = running.status(&batch()).await;
+        assert!(matches!(status, Some(PutStatus::Failed(_))), "it is never repaired: {status:?}");
+        demand(is_control, !was_published, "it has the earlier put's status");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_damaged_failure_beside_a_success_is_repaired_to_the_latest_one() {
     for has_failed_again in [false, true] {
         let (world, shelf, _) = world_and_files().await;

@@ -1,0 +1,11 @@
+# puts-47: a copy that keeps newer files revives a failed put
+
+**Showed.** Both folders were backed up with three queued puts, which then failed. The archive was restored, and `data_dir` by `cp -au` over the live files. All three were published (real, 2 runs of 2). With `cp -a` they stayed `failed`. By reading, `rsync -au` does the same as `cp -au`.
+
+**Cause.** The puts' files come back, and the newer stamp of [puts-44](puts-44.md) stays. So the folder passes for the original, and its puts are not doubtful ([puts-31](puts-31.md)). The live notes still have the failures, but they repair only `puts/failed`. `earlier_end` in `crates/gateway/src/durable/task.rs` heeds only `puts/dropped`, which names the ticket.
+
+**Open.** No fix was tried. An untried one is to note the ticket's number with each failure, and to repair `puts/dropped` from that before a queued put is offered. That changes the format of the notes.
+
+**Test.** `a_copy_that_keeps_newer_files_revives_no_failed_put` is expected to fail.
+
+**Found by.** A tester, on real processes.
