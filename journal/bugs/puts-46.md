@@ -4,9 +4,12 @@
 
 **Cause.** A new put learns from the stored success which slots are too old for it. One that was missing or damaged told it nothing, and was then repaired.
 
-**Fix.** If the outcome is damaged, or the repairs of a start have not ended, only the last half hour's slots count for the new put. Nothing waits for the repairs.
+**Narrowed.** If the outcome is damaged, or the repairs of a start have not ended, only the last half hour's slots count for the new put. Nothing waits for the repairs.
 
-**Test.** `an_old_success_that_is_repaired_after_a_new_put_came_does_not_end_that`, which failed before, has the damage. Only the tester's script has the restore.
+**Open** if the put comes just after a start, before the run has the last half hour's decisions and records, since it then knows no slot of half an hour ago. The tester's script of the damage now holds, and that of the restore, which puts at once, does not.
+A fix is left to try: compare the start of the success's slot with the ticket's time, in `earlier_end` and `put_outcome`.
+
+**Test.** `an_old_success_that_is_repaired_after_a_new_put_came_does_not_end_that` failed before. `an_old_success_that_is_repaired_ends_no_put_that_came_just_after_a_start` is marked.
 
 **Cost.** Such a put's file names its first slot, so a rollback to bb811bb2 can hide it, as the changelog says.
 

@@ -297,3 +297,33 @@ async fn an_old_success_that_is_repaired_after_a_new_put_came_does_not_end_that(
     let status = running.status(&batch()).await;
     assert!(matches!(&status, Some(PutStatus::Published(it)) if it.slot > 5), "{status:?}");
 }
+
+#[tokio::test(start_paused = true)]
+#[ignore = "known bug puts-46: BROKEN: it is published in its old slot"]
+async fn an_old_success_that_is_repaired_ends_no_put_that_came_just_after_a_start() {
+    for is_control in [true, false] {
+        let (world, shelf, files) = world_and_files().await;
+        let running = world.start(&shelf, USUAL);
+        running.queue(&batch()).await;
+        sleep(OVER_AN_HOUR).await;
+        running.put(&Payload::new("takes the first one's trail away".into())).await;
+        drop(running);
+        // Without its note, the success comes back only when this test says so.
+        for slot in files.list("outcomes").unwrap() {
+            files.remove(&format!("outcomes/{slot}")).unwrap();
+        }
+        let success = path(&failure_object().replace("failed", "published"));
+        let sound = shelf.disk.lock().objects.insert(success.clone(), "damaged".into()).unwrap();
+        let start = if is_control { World::start } else { World::start_untold };
+        let running = start(&world, &shelf, USUAL);
+        sleep(2 * SLOT).await;
+        running.queue(&batch()).await;
+        shelf.disk.lock().objects.insert(success, sound);
+        drop(running);
+        let running = world.start(&shelf, USUAL);
+        sleep(5 * SLOT).await;
+        let status = running.status(&batch()).await;
+        let Some(PutStatus::Published(place)) = status else { panic!("set-up: {status:?}") };
+        demand(is_control, place.slot > 5, "it is published in its old slot");
+    }
+}
