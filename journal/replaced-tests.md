@@ -644,3 +644,5 @@ An independent check read every change to an existing test. Its judgements are m
 | The two tests of the collector's timer | The timer is gone. One test now asks a whole collector for a day, and settlement-40 is marked. |
 | `builder_signs_twice`, `confirmation`, `long_packets_vanish`, `removed_lock`, `restart_within_a_slot`, `two_headers_in_a_slow_sync`, `compare_gas` and `damaged_archive` | As strict. They wait for conditions, and keep their bounds. |
 | The relay's model of the chain, the gateway's `Shelf`, the set-up in `gateways.test.ts`, and the other tests that lost a mark | As strict. |
+
+`restart_after_damage` failed once in CI, in its set-up. The node still had a band in memory, and rightly made the blob anew from that. With a read just before the damage, the old form failed three runs of three. The set-up now damages the files again until the damage lasts, and passed all three. Its demands are unchanged.

@@ -20,10 +20,19 @@ fleet.wait_slots(2)
 # The blob is lost everywhere, so that nothing can be fetched again.
 for it in [fleet.builder, fleet.nodes[0], *fleet.nodes[2:]]:
     it.kill()
-os.truncate(blob, 1000)
-for it in node.data.glob(f"{slot:010}.[cro]*"):
-    it.unlink()
-wait_for("it finds the damage, and says unconfirmed", lambda: node.api.call(path)["status"] == "unconfirmed")
+
+
+def damage_is_found() -> bool:
+    """A node makes the blob anew from a band that it still has in memory. The files are then damaged again."""
+    if blob.stat().st_size != 1000:
+        print(f"a file of {blob.stat().st_size} bytes is cut short", flush=True)
+        os.truncate(blob, 1000)
+    for it in node.data.glob(f"{slot:010}.[cro]*"):
+        it.unlink(missing_ok=True)
+    return bool(node.api.call(path)["status"] == "unconfirmed")
+
+
+wait_for("it finds the damage, and says unconfirmed", damage_is_found)
 if "control" not in sys.argv:
     node.kill()
     node.start()
