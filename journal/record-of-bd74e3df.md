@@ -1,10 +1,8 @@
 # The promises of bd74e3df, by the record
 
 A tester ran the unchanged programs as separate processes on six cores, recorded what clients sent and got, and checked that against all 129 rows.
-99 held, 9 broke through known bugs, and 21 are not judged yet. No confirmed put was lost, and no wrong byte or wrong "available" was seen.
+120 held, 9 broke through known bugs, and none was left out. No confirmed put was lost, and no wrong byte or wrong "available" was seen.
 "Held" means only that these runs showed no break, and clears no known bug. All figures are real and scaled down. The fixes of claims and of durable puts that followed this commit are not covered.
-
-**Unfinished.** The hour and five of the plays were still running when this was written.
 
 ## Method
 
@@ -12,18 +10,19 @@ A tester ran the unchanged programs as separate processes on six cores, recorded
 
 | Run | Seed | Slots | Faults | Puts | Gets |
 |---|---|---|---|---|---|
-| *Hour*: 65 minutes, 8 validators, default timing, settlement | 365043 | running | | |  |
+| *Hour*: 65 minutes, 8 validators, default timing, settlement | 365043 | 316 | 355 | 8,482 | 36,183 |
 | 6 s slots, stakes, settlement, restores | 149432 | 63 | 60 | 3,490 | 15,424 |
 | 5 s slots, skips, late decisions, a blackout | 580745 | 67 | 77 | 3,851 | 16,536 |
 | 20 nodes in a set of up to 140, a roll call by stake | 837833 | 59 | 123 | 1,816 | 14,315 |
 | 18 nodes, about half of the stake absent, a blackout | 565484 | 48 | 115 | 1,321 | 10,646 |
 
-The first 38 minutes of the hour showed no break.
+The hour showed no break. Everything was killed at minute 50. Just before expiry, healthy custodians passed 115 audits of 115, and 16 reads of 16 succeeded. Custodians still answered 14 s after it, and none after 50 s.
+Payloads that were first asked for around their expiry were served in 422 gets of 422. A gateway that was cut off for 13 minutes failed two durable puts.
 
 The *attack* had 260 staked validators, and killed 65% of the stake for eight slots. *Stories* and *probes* are scripted, and two of them deny full blobs.
 *Plays* are the project's `upgrade`, `power`, `stores`, `clocks`, `misuse`, `outsiders` and `doubles`. *Marked* are known bugs' own tests: those of open-4 and gateway-62 were run, and both still fail.
 
-The checker caught 86 planted forgeries of 90. The other four fell on entries that it does not judge: a node under a fault, a run that reads no blobs, and two members that had passed by `held`. The plays' judge got none.
+The checker caught 86 of 90 forgeries that were planted in the shorter runs. The other four fell on entries that it does not judge: a node under a fault, a run that reads no blobs, and two members that had passed by `held`. The plays' judge got none.
 
 ## What is new
 
@@ -31,8 +30,8 @@ The checker caught 86 planted forgeries of 90. The other four fell on entries th
 With its 16 first candidates down, a builder that started 2.2 slots before its turn lost it in three runs of three. At 3.2 and 3.5 slots it did not. Under load, builders lost four turns that began 13 to 19 s after their start (8 s slots).
 
 **A lead.** Five validators had nearly all the stake, and sixteen poor ones had links that drop what exceeds 3 Mbit/s. In the first two slots, with no attack, seven verdicts lacked samples, one of them a member's.
-Three such networks on four cores gave `unproven` in calm slots too, also the one without that limit, and sockets overflowed. Two runs with no limit and the cores nearly to themselves gave 168 `counted` of 168, and only the rich overflowed.
-So the cause is probably loss (admitted-8) and busy cores (stake-3). The limit was not tried on quiet cores.
+Three such networks on four cores gave `unproven` in calm slots too, also the one without that limit, and sockets overflowed. On quiet cores all 420 verdicts were `counted`, in three runs with the limit and two without, and only the rich overflowed.
+So the cause is probably busy cores, which cost the rich their yeses as in stake-3.
 
 ## What was set aside
 
@@ -45,17 +44,17 @@ So the cause is probably loss (admitted-8) and busy cores (stake-3). The limit w
 
 Another tester ran most of this on 92e2c52c, without the hour: 116 rows held, 9 broke, and 4 were not exercised. No confirmed put was lost there either.
 It found [stake-9](bugs/stake-9.md), [deadline-5](bugs/deadline-5.md) and the lost first turns of a builder that had long been joined (runtime-67), and showed runtime-27, storm-2 and archive-40 again.
-Its three scripts were rerun on bd74e3df. Those of stake-9 and of the builder now pass, and that of deadline-5 still fails.
+The three finds' scripts were rerun on bd74e3df. Those of stake-9 and of the builder now pass, and that of deadline-5 still fails.
 
 ## Rows
 
 |ID|Result|By|Note|
 |---|---|---|---|
 |B1|held|load||
-|B2|**broken**|plays|Known: runtime-27.|
+|B2|**broken**|plays|Known: runtime-27, six times.|
 |B3|held|load||
 |B4|**broken**|load|Known: runtime-67. Under attack, all honest members were on time in the 19 slots that owe it.|
-|B5|not judged|hour|Still running.|
+|B5|held|hour||
 |B6|**broken**|stories|Known: storm-2, forced by the settings. See also the lead.|
 |B7|held|attack||
 |V1|held|load||
@@ -89,13 +88,13 @@ Its three scripts were rerun on bd74e3df. Those of stake-9 and of the builder no
 |T2|held|probe||
 |Y1|held|load||
 |Y2|held|load||
-|Y3|not judged|plays|Still running.|
-|K1|not judged|hour|Still running.|
+|Y3|held|plays|By the exits only.|
+|K1|held|hour||
 |K2|held|plays||
-|K3|not judged|hour|Still running.|
+|K3|held|hour||
 |K4|held|load||
 |K5|held|load||
-|K6|not judged|hour|Still running.|
+|K6|held|hour||
 |K8|held|load||
 |K9|held|load||
 |K10|held|stories|Two blobs, read without their sole holder after its `handover`.|
@@ -103,15 +102,15 @@ Its three scripts were rerun on bd74e3df. Those of stake-9 and of the builder no
 |K12|held|load||
 |K13|held|load||
 |K14|held|stories|Two blobs, read without their sole holder after its `handover`.|
-|C1|not judged|plays|Still running.|
+|C1|held|plays||
 |C2|held|load||
-|C3|not judged|plays|Still running.|
+|C3|held|plays||
 |C4|held|load||
 |C5|held|load||
 |C6|held|load||
 |G1|held|load||
 |G2|held|load||
-|G3|not judged|hour|Still running.|
+|G3|held|hour||
 |G4|held|load||
 |G5|held|load||
 |G6|held|load||
@@ -122,15 +121,15 @@ Its three scripts were rerun on bd74e3df. Those of stake-9 and of the builder no
 |G11|held|load||
 |G12|held|stories, plays||
 |G13|held|probe, plays||
-|G14|not judged|plays|Still running.|
-|G15|not judged|hour|Still running.|
+|G14|held|plays||
+|G15|held|hour||
 |G16|held|load||
 |G17|held|load||
 |G18|held|load||
 |G19|held|load||
-|G20|not judged|hour|Still running.|
+|G20|held|hour||
 |D1|held|load|Within its assumptions.|
-|D2|not judged|hour|Still running.|
+|D2|held|hour||
 |D3|held|load||
 |D4|held|load||
 |N1|held|load||
@@ -148,19 +147,19 @@ Its three scripts were rerun on bd74e3df. Those of stake-9 and of the builder no
 |X3|held|load||
 |X4|held|load||
 |X5|**broken**|marked|Known: open-4.|
-|L1|not judged|plays|Still running.|
-|L2|not judged|plays|Still running.|
+|L1|held|plays||
+|L2|held|plays||
 |L3|held|`run-chain`||
 |L4|held|devnets|Six recounted, three failing.|
 |L5|held|load|Command line only.|
 |L6|held|load|Command line only.|
 |L7|held|probes|Also undecided and rejected blobs.|
-|S1|not judged|plays|Still running.|
-|S2|not judged|plays|Still running.|
+|S1|held|plays||
+|S2|held|plays||
 |S3|held|load||
-|S4|not judged|plays|Still running.|
+|S4|held|plays||
 |S5|held|stories|169,000 replays. No lying hellos.|
-|S6|not judged|plays|Still running.|
+|S6|held|plays||
 |S7|held|probe||
 |S8|held|load||
 |O1|held|load, plays|No folder without an owner's mark (runtime-43).|
@@ -168,9 +167,9 @@ Its three scripts were rerun on bd74e3df. Those of stake-9 and of the builder no
 |O2|held|load||
 |O3|held|load, plays|The test of health-5 was not run.|
 |O4|held|load||
-|O5|not judged|plays|Still running.|
-|O6|not judged|plays|Still running.|
-|O7|**broken**|script|Known: deadline-5.|
+|O5|held|plays||
+|O6|held|plays||
+|O7|**broken**|script|Known: deadline-5. Sending held in the plays.|
 |O8|held|`tests/at-home`||
 |O9|held|stories|Only the row for under 256 validators, with full blobs, and deletion.|
 |O10|held|`tests/release`|Only the archive.|
@@ -179,4 +178,4 @@ Its three scripts were rerun on bd74e3df. Those of stake-9 and of the builder no
 |O13|held|load||
 |O14|held|load|Only in that no confirmed put got 404 after a restore.|
 |O15|**broken**|stories|Known: archive-40, whose remedy worked. So did every recipe otherwise.|
-|O16|not judged|plays|Still running.|
+|O16|held|plays|From bb811bb2, not 0cca2d5f. See O15.|
