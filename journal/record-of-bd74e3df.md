@@ -26,7 +26,7 @@ The checker caught 86 of 90 forgeries that were planted in the shorter runs. The
 
 ## What is new
 
-**The remedy of [runtime-67](bugs/runtime-67.md) was too short.** At this commit it reads "Start it two slots before its turn", but the two slots must pass before the turn's *announcement*.
+**The remedy of [runtime-67](bugs/runtime-67.md) was too short.** At this commit it reads "Start it two slots before its turn", but the two slots must pass before the turn's *announcement*. It now says three.
 With its 16 first candidates down, a builder that started 2.2 slots before its turn lost it in three runs of three. At 3.2 and 3.5 slots it did not. Under load, builders lost four turns that began 13 to 19 s after their start (8 s slots).
 
 **A lead.** Five validators had nearly all the stake, and sixteen poor ones had links that drop what exceeds 3 Mbit/s. In the first two slots, with no attack, seven verdicts lacked samples, one of them a member's.
