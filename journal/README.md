@@ -141,7 +141,7 @@ since changed, which [Plain names](names.md) translates.
 - [The devnet: links without root, and power cuts without a power switch](devnet.md)
 - [An hour on the devnet](an-hour-on-the-devnet.md)
 - [Judging a run from its records](checks.md)
-- [An independent check of the promises](independent-check.md), [the list for today's defaults](promise-list.md), [the last check](the-last-promise-check.md), and records of [bb811bb2](record-of-bb811bb2.md), [34ee9f2f](record-of-34ee9f2f.md), [9ec772b1](record-of-9ec772b1.md) and [bd74e3df](record-of-bd74e3df.md)
+- [An independent check of the promises](independent-check.md), [the list for today's defaults](promise-list.md), [the last check](the-last-promise-check.md), and records of [bb811bb2](record-of-bb811bb2.md), [34ee9f2f](record-of-34ee9f2f.md), [9ec772b1](record-of-9ec772b1.md), [bd74e3df](record-of-bd74e3df.md) and [d7dca41d](record-of-d7dca41d.md)
 - [Overflow checks in release builds](overflow-checks.md)
 - [Tests that were replaced: an independent check](replaced-tests.md)
 - [Vouchers, logs of pieces and sources: an independent check](vouchers-logs-and-sources-checked.md)

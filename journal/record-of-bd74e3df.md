@@ -2,7 +2,9 @@
 
 A tester ran the unchanged programs as separate processes on six cores, recorded what clients sent and got, and checked that against all 129 rows.
 120 held, 9 broke through known bugs, and none was left out. No confirmed put was lost, and no wrong byte or wrong "available" was seen.
-"Held" means only that these runs showed no break, and clears no known bug. All figures are real and scaled down. The fixes of claims and of durable puts that followed this commit are not covered.
+"Held" means only that these runs showed no break, and clears no known bug. All figures are real and scaled down.
+
+**Two commits ran.** About 23 minutes in, and unknown to the tester, the programs were replaced by those of d7dca41d, which adds two fixes of claims and one of durable puts. Every process that started later ran those: the hour's restarts, so nearly all of its processes by the end, the attack, the plays, and any later rerun. The four short loads and most stories ran bd74e3df, and were [repeated](record-of-d7dca41d.md).
 
 ## Method
 
@@ -44,7 +46,7 @@ So the cause is probably busy cores, which cost the rich their yeses as in stake
 
 Another tester ran most of this on 92e2c52c, without the hour: 116 rows held, 9 broke, and 4 were not exercised. No confirmed put was lost there either.
 It found [stake-9](bugs/stake-9.md), [deadline-5](bugs/deadline-5.md) and the lost first turns of a builder that had long been joined (runtime-67), and showed runtime-27, storm-2 and archive-40 again.
-The three finds' scripts were rerun on bd74e3df. Those of stake-9 and of the builder now pass, and that of deadline-5 still fails.
+The three finds' scripts were rerun. Those of stake-9 and of the builder now pass, and that of deadline-5 still fails.
 
 ## Rows
 
