@@ -4,7 +4,7 @@
   ./test            everything
   ./test NAME...    the steps that have NAME as a part of their name, or as several. It may have wildcards.
 
-For example: calm, scenario/calm/trust, case/full_disk, 'clock_*', tests/archive, rust/store, lint, bug/runtime-21.
+For example: calm, scenario/calm, case/full_disk, 'clock_*', tests/archive, rust/store, lint, bug/storm-2.
 Each step's output is kept in target/test-logs.
 """
 

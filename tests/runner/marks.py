@@ -2,11 +2,9 @@
 
     #[ignore = "known bug NAME: TEXT"]   on a Rust test
     # known bug NAME: TEXT               in an operator case, a program in tests/ or a scenario
-    # known bug NAME in MODE: TEXT       in a scenario that shows it in one mode only
 
-A scenario that breaks an assumption of one mode is no bug there. It must fail in the same way, to show that it bites.
-
-    # must fail in MODE: TEXT
+A limit is a bug that no design avoids. Its test has `limit NAME` in place of `known bug NAME`. A scenario that breaks
+an assumption on purpose has `# must fail: TEXT`, to show that it bites.
 
 A TEXT between two slashes is a regular expression, which must match whole lines. Use one for a figure that any change
 of the protocol may move.
@@ -20,8 +18,8 @@ from dataclasses import dataclass
 from pathlib import Path
 
 BUG = r"[a-z]+-\d+"
-IN_RUST = re.compile(rf'#\[ignore = "known bug ({BUG}): (.+)"\]\n(?:.*\n)*?.*\bfn (\w+)')
-IN_COMMENT = re.compile(rf"^# (?:known bug ({BUG})|must fail)(?: in (\w+))?: (.+)$", re.MULTILINE)
+IN_RUST = re.compile(rf'#\[ignore = "(known bug|limit) ({BUG}): (.+)"\]\n(?:.*\n)*?.*\bfn (\w+)')
+IN_COMMENT = re.compile(rf"^# (?:(known bug|limit) ({BUG})|must fail): (.+)$", re.MULTILINE)
 FAILURE = re.compile(r"^FAILED(?::| \w+ in ).*(?:\n  .*)*", re.MULTILINE)
 
 
@@ -30,8 +28,7 @@ class Mark:
     # Nothing, if the failure is by design.
     bug: str
     text: str
-    # The one mode of a scenario to which it applies, or nothing for all.
-    mode: str = ""
+    is_limit: bool = False
 
     def is_in(self, output: str) -> bool:
         if pattern := re.fullmatch("/(.+)/", self.text):
@@ -44,11 +41,11 @@ def unmarked_failures(marks: tuple[Mark, ...], output: str) -> list[str]:
 
 
 def in_comments(source: str) -> tuple[Mark, ...]:
-    return tuple(Mark(bug, text, mode) for bug, mode, text in IN_COMMENT.findall(source))
+    return tuple(Mark(bug, text, kind == "limit") for kind, bug, text in IN_COMMENT.findall(source))
 
 
 def in_rust(folder: Path) -> Iterator[tuple[str, Mark]]:
     """Yields the function and the mark of each marked test under `folder`."""
     for path in sorted(folder.rglob("*.rs")):
-        for bug, text, function in IN_RUST.findall(path.read_text()):
-            yield function, Mark(bug, text.replace('\\"', '"'))
+        for kind, bug, text, function in IN_RUST.findall(path.read_text()):
+            yield function, Mark(bug, text.replace('\\"', '"'), kind == "limit")

@@ -9,8 +9,6 @@ from pathlib import Path
 from . import marks, suites
 from .step import THREADS, Lane, Step
 
-# Every scenario is simulated with each of these sets of flags.
-MODES = {"default": [], "trust": ["--silence", "trust", "--down-mbit", "50"]}
 # A scenario with more nodes than this is scaled down to this grid.
 NODES_MAX, GRID = 2000, 64
 # The grids of the scenarios that cost too much by that rule. Each leaves enough nodes for a roll call.
@@ -147,11 +145,10 @@ def cases() -> Iterator[Step]:
 
 
 def scenarios(is_prebuilt: bool) -> Iterator[Step]:
-    """Each scenario in each mode.
+    """Each scenario.
 
     The program of the test build has debug assertions and overflow checks, and is a quarter slower. It plays a
-    scenario in the modes that its line `# Checked in: MODE...` names, and only its first slot in those that
-    `# One slot in: MODE...` names. Such lines, and marks, may also stand in `scenario-lines/NAME.txt`.
+    scenario that has the line `# With debug assertions`. Marks may also stand in `scenario-lines/NAME.txt`.
     """
     for path in sorted(Path("scenarios").rglob("*.toml")):
         source, beside = path.read_text(), Path(f"tests/runner/scenario-lines/{path.stem}.txt")
@@ -165,17 +162,8 @@ def scenarios(is_prebuilt: bool) -> Iterator[Step]:
             nodes, grid, scale = nodes * smaller / grid, smaller, ["--grid", str(smaller)]
         # A node's slot takes about 12 ms, and 360 ms if the node fetches a whole blob of the full size.
         guess = nodes * (scenario.get("slots", 5) + 1) * (0.012 + 0.35 * (grid / 512) ** 2)
-        if unknown := {mark.mode for mark in marked} - {"", *MODES}:
-            raise SystemExit(f"{path} has a mark for {unknown}, but the modes are {', '.join(MODES)}")
-        for mode, flags in MODES.items():
-            is_checked = mode in header(source, "Checked in").split() and not is_prebuilt
-            program, build = (f"'{suites.TARGET}/debug/larkspur'", SUITES) if is_checked else ('"$LARKSPUR"', RELEASE)
-            script = f'out=$(mktemp -d); trap \'rm -rf "$out"\' EXIT; {program} sim "$@" --out "$out"'
-            command = ["bash", "-c", script, "sim", str(path), *scale, *flags, "--threads", THREADS]
-            command += ["--slots", "1"] if mode in header(source, "One slot in").split() else []
-            own = tuple(mark for mark in marked if mark.mode in ("", mode))
-            # The other mode's many short steps are left to fill the processors at the end.
-            name, goes_early = f"scenario/{path.stem}/{mode}", mode == "default"
-            yield Step(
-                name, command, needs=(build,), marks=own, guessed_cpu_s=guess, goes_early=goes_early, may_fill=True
-            )
+        is_checked = "\n# With debug assertions\n" in source and not is_prebuilt
+        program, build = (f"'{suites.TARGET}/debug/larkspur'", SUITES) if is_checked else ('"$LARKSPUR"', RELEASE)
+        script = f'out=$(mktemp -d); trap \'rm -rf "$out"\' EXIT; {program} sim "$@" --out "$out"'
+        command = ["bash", "-c", script, "sim", str(path), *scale, "--threads", THREADS]
+        yield Step(f"scenario/{path.stem}", command, needs=(build,), marks=marked, guessed_cpu_s=guess, may_fill=True)

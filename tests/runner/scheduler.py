@@ -91,12 +91,12 @@ class Scheduler:
     def now_s(self) -> float:
         return time.monotonic() - self.began
 
-    def urgency(self, step: Step) -> tuple[bool, bool, bool, bool, float]:
+    def urgency(self, step: Step) -> tuple[bool, bool, bool, float]:
         cost = self.costs[step.name]
         length_s = cost.cpu_s if step.lane is Lane.COMPUTING else cost.wall_s
         # A wide step ends with few of its threads busy, so the narrow ones must be left to run beside that.
         is_wide = step.lane is Lane.COMPUTING and self.threads(step) > 1
-        return step.name in self.needed, length_s <= BRIEF_S, is_wide, step.goes_early and not is_wide, length_s
+        return step.name in self.needed, length_s <= BRIEF_S, is_wide, length_s
 
     def threads(self, step: Step) -> int:
         wanted = math.ceil(self.costs[step.name].cpu_s / CPU_S_PER_THREAD)

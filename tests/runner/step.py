@@ -45,8 +45,6 @@ class Step:
     marks: tuple[Mark, ...] = ()
     # The seconds of CPU that it is taken to need until it has been recorded.
     guessed_cpu_s: float = 120
-    # Whether it goes before longer steps of one thread, so that its failure shows sooner.
-    goes_early: bool = False
     # Whether it may run only on what processors are idle. It must have no timeout, and hold no lock that others need.
     may_fill: bool = False
 

@@ -5,7 +5,7 @@ mod streamed;
 
 use std::ops::ControlFlow;
 
-use common::trusting;
+use common::parse;
 use larkspur_lab::check::{Check, Judgement, Scope, Slot, judge};
 use larkspur_lab::population::{LabTime, Population};
 use larkspur_lab::records::{Actor, Entry, Fact, Place, Run};
@@ -58,11 +58,11 @@ impl Outcome {
 }
 
 fn public(name: &str, overrides: Overrides) -> Scenario {
-    trusting(&common::text(name)).with(overrides).unwrap()
+    parse(&common::text(name)).with(overrides).unwrap()
 }
 
 fn small(text: &str) -> Scenario {
-    trusting(text).with(Overrides { grid: Some(16), ..Overrides::default() }).unwrap()
+    parse(text).with(Overrides { grid: Some(16), ..Overrides::default() }).unwrap()
 }
 
 fn simulate_until(scenario: Scenario, threads: usize, stops: fn(Progress) -> bool) -> Outcome {
@@ -85,19 +85,10 @@ fn simulate(scenario: Scenario) -> Outcome {
 
 #[test]
 fn a_seed_gives_the_same_run_on_any_number_of_threads() {
-    runs_are_the_same_on_any_number_of_threads(Silence::Ignore);
-}
-
-#[test]
-fn a_seed_gives_the_same_run_on_any_number_of_threads_where_silence_is_trusted() {
-    runs_are_the_same_on_any_number_of_threads(Silence::Trust);
-}
-
-fn runs_are_the_same_on_any_number_of_threads(silence: Silence) {
     let run = |seed, threads| {
         let overrides =
-            Overrides { seed: Some(seed), slots: Some(2), grid: Some(16), silence: None };
-        let scenario = common::parse(&common::text("faults"), silence).with(overrides).unwrap();
+            Overrides { seed: Some(seed), slots: Some(2), grid: Some(16), ..Overrides::default() };
+        let scenario = parse(&common::text("faults")).with(overrides).unwrap();
         let outcome = simulate_until(scenario, threads, |_| false);
         (outcome.entries(0), outcome.entries(1), outcome.finished)
     };
@@ -156,7 +147,7 @@ fn colluders_who_answer_late_leave_no_trace_in_later_slots() {
 
 fn everybody_is_on_time_afterwards(slot: u64, text: &str) {
     let slots = slot + 1;
-    let scenario = trusting(&format!("slots = {slots}\nexpect.available = '{slot}'\n{text}"));
+    let scenario = parse(&format!("slots = {slots}\nexpect.available = '{slot}'\n{text}"));
     let overrides = Overrides { grid: Some(64), ..Overrides::default() };
     let summary = simulate(scenario.with(overrides).unwrap()).passed().judgement.summary;
     assert!(summary.honest_on_time >= Some(0.99), "other nodes missed: {summary:?}");
@@ -189,7 +180,7 @@ fn spoilers_cost_a_second_fetch_of_the_row_once_and_then_only_its_proofs() {
         );
         let text = format!("slots = 2\nmalicious = [{groups}]\nexpect.audit = 'all'");
         let overrides = Overrides { grid: Some(32), ..Overrides::default() };
-        simulate(trusting(&text).with(overrides).unwrap()).passed().custody_bytes()
+        simulate(parse(&text).with(overrides).unwrap()).passed().custody_bytes()
     };
     let (clean, spoilt) = (run(0.0), run(0.3));
     assert!(clean[1] < spoilt[1] && spoilt[1] < spoilt[0], "{clean:?} {spoilt:?}");
@@ -246,18 +237,10 @@ fn a_run_without_an_end_finishes_the_announced_slot_when_it_is_stopped() {
 
 #[test]
 fn random_faults_and_adversaries_break_no_promise() {
-    swarm_passes(Silence::Ignore);
-}
-
-#[test]
-fn random_faults_and_adversaries_break_no_promise_where_silence_is_trusted() {
-    swarm_passes(Silence::Trust);
-}
-
-fn swarm_passes(silence: Silence) {
     let failure = |seed| {
-        let problem = swarm::trial(seed, silence, tempfile::tempdir().unwrap().path()).unwrap()?;
-        Some(format!("larkspur swarm --runs 1 --seed {seed} --silence {silence}: {problem}"))
+        let problem =
+            swarm::trial(seed, Silence::Ignore, tempfile::tempdir().unwrap().path()).unwrap()?;
+        Some(format!("larkspur swarm --runs 1 --seed {seed}: {problem}"))
     };
     let failures: Vec<String> = SWARM_SEEDS.into_par_iter().filter_map(failure).collect();
     assert!(failures.is_empty(), "{}", failures.join("\n"));

@@ -2,8 +2,7 @@
 
 use std::path::Path;
 
-use larkspur_lab::scenario::{DOWN_MBIT, NARROW_DOWN_MBIT, Scenario};
-use larkspur_wire::Silence;
+use larkspur_lab::scenario::Scenario;
 
 /// The text of the scenario of this name, from whichever folder of `scenarios/` has it.
 pub fn text(name: &str) -> String {
@@ -12,15 +11,7 @@ pub fn text(name: &str) -> String {
     std::fs::read_to_string(paths.find(|path| path.exists()).expect("some folder has it")).unwrap()
 }
 
-/// The scenario of `text` on default settings, or as under `--silence trust --down-mbit 50`.
-pub fn parse(text: &str, silence: Silence) -> Scenario {
-    let down_mbit = if silence == Silence::Trust { NARROW_DOWN_MBIT } else { DOWN_MBIT };
-    let mut scenario = Scenario::parse_on(text, down_mbit).unwrap();
-    scenario.network.silence = silence;
-    scenario
-}
-
-/// The scenario of `text`, in a network that trusts silence.
-pub fn trusting(text: &str) -> Scenario {
-    parse(text, Silence::Trust)
+/// The scenario of `text`.
+pub fn parse(text: &str) -> Scenario {
+    Scenario::parse(text).unwrap()
 }

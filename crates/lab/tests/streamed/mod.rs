@@ -1,23 +1,18 @@
-//! Whole runs on default settings, in which members stream the blob and nobody trusts silence.
+//! Whole runs in which members stream the blob.
 
 use larkspur_lab::check::{Check, Judgement, Scope, Slot, Summary, judge};
-use larkspur_lab::records::Ground;
 use larkspur_lab::scenario::{Overrides, Scenario};
 use larkspur_lab::sim::Options;
-use larkspur_protocol::{NodeSettings, Silence};
+use larkspur_protocol::NodeSettings;
 
 use crate::{Outcome, common, simulate, simulate_with};
 
 /// The bytes of a full blob at the grid of these tests.
 const BLOB_BYTES: u64 = 16 * 16 * 512;
 
-fn one_slot(text: &str, silence: Silence) -> Scenario {
-    let overrides = Overrides { grid: Some(32), slots: Some(1), ..Overrides::default() };
-    common::parse(text, silence).with(overrides).unwrap()
-}
-
 fn written(text: &str) -> Scenario {
-    one_slot(text, Silence::Ignore)
+    let overrides = Overrides { grid: Some(32), slots: Some(1), ..Overrides::default() };
+    common::parse(text).with(overrides).unwrap()
 }
 
 fn public(name: &str) -> Scenario {
@@ -45,7 +40,7 @@ fn the_deadline_holds_when_the_malicious_deny_a_full_blob() {
     scenario.expect.min_sampled_share = std::mem::take(&mut scenario.expect.min_honest_share);
     let summary = passes(scenario);
     let members = summary.grounds.committee;
-    assert_eq!((members.counted, members.silence), (0, 0));
+    assert_eq!(members.counted, 0);
     assert!(members.held > 0 && summary.honest_stream_bytes[0] > members.held * BLOB_BYTES / 2);
 }
 
@@ -96,22 +91,16 @@ fn victims_hold_a_streamed_blob_only_if_it_is_whole_and_is_the_headers() {
 }
 
 /// One victim, since so small a grid has the cells to spare for no more.
-fn eclipse(silence: Silence) -> Scenario {
-    let mut scenario = one_slot(&common::text("eclipse"), silence);
+fn eclipse() -> Scenario {
+    let mut scenario = public("eclipse");
     (scenario.builder[0].victims, scenario.builder[0].other_victims) = (1, 0);
     scenario
 }
 
 #[test]
-fn an_eclipse_fools_its_victim_only_where_silence_is_trusted() {
-    assert_eq!(passes(eclipse(Silence::Ignore)).false_available, 0);
-    assert_eq!(without_roll_call(eclipse(Silence::Ignore)).summary.false_available, 1);
-    let (trusting, mut grounds) = (simulate(eclipse(Silence::Trust)), Vec::new());
-    watch(&trusting, |slot| {
-        grounds.extend(slot.honest().filter_map(|node| node.ground()));
-        assert!(slot.honest().all(|node| node.confirmed_ms().is_none()));
-    });
-    assert_eq!(grounds, [Ground::Silence]);
+fn only_the_roll_call_saves_an_eclipsed_victim() {
+    assert_eq!(passes(eclipse()).false_available, 0);
+    assert_eq!(without_roll_call(eclipse()).summary.false_available, 1);
 }
 
 #[test]
@@ -140,10 +129,7 @@ fn narrow_links_excuse_no_miss() {
         expect.available = 'all'";
     let judgement = simulate(written(text)).judgement;
     assert!(!judgement.passed() && judgement.summary.to_string().ends_with("checks=fail"));
-    assert_eq!(
-        simulate(one_slot(text, Silence::Trust)).judgement.findings.failed(),
-        [Check::Available]
-    );
+    assert_eq!(judgement.findings.failed(), [Check::Available]);
 }
 
 #[test]
