@@ -16,11 +16,9 @@ use serde::Deserialize;
 
 use crate::download::Download;
 use crate::error::ClientError;
-use crate::race::Progress;
+use crate::race::{Progress, TIMEOUT};
 use crate::stream::Stream;
 
-/// How long a short call may take, and how long an answer that has begun may stand still.
-pub(crate) const TIMEOUT: Duration = Duration::from_secs(180);
 /// How long a get or a put waits for its answer. A gateway waits up to half an hour for the chain's finality.
 const ANSWER_TIMEOUT: Duration = Duration::from_mins(33);
 /// The longest answer that is read, but for a proof. No list is as long as the longest payload.

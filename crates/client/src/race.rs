@@ -9,7 +9,8 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use crate::gateway::TIMEOUT;
+/// How long a short call may take, and how long an answer that has begun may stand still.
+pub(crate) const TIMEOUT: Duration = Duration::from_secs(180);
 
 /// The bytes that one call has received. The call ends once nobody else has this.
 #[derive(Clone, Default)]
