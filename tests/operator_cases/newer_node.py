@@ -1,6 +1,6 @@
 """A later version adds a field to every object that its node serves. `get --slot` ignores them.
 
-An earlier version has no route for a decision. Both readers do without it.
+A node may not have been told the slot's decision. Both readers do without it, if they are asked to.
 """
 
 import json
@@ -23,19 +23,19 @@ def newer(request):
     request.wfile.write(f"HTTP/1.0 {status} OK\r\n\r\n{json.dumps(answer)}".encode())
 
 
-def older(request):
+def undecided(request):
     is_unknown = request.path.endswith("/decision")
-    status, body = call(network.gateway.port, "/v1/no-such-route" if is_unknown else request.path)
+    status, body = (404, b'{"error": "not yet told"}') if is_unknown else call(network.gateway.port, request.path)
     request.wfile.write(f"HTTP/1.0 {status} OK\r\n\r\n".encode() + body)
 
 
 check(run("get", "--slot", 0, "--node", network.url).stdout == grid.blob, "control: the blob can be read")
 ended = run("get", "--slot", 0, "--node", f"127.0.0.1:{serve_http(newer)}")
 check(ended.stdout == grid.blob, f"and so it can through a newer node: {ended.stderr.decode()}")
-url = f"http://127.0.0.1:{serve_http(older)}"
+url = f"http://127.0.0.1:{serve_http(undecided)}"
 ended = run("get", "--slot", 0, "--node", url)
 is_refused = ended.returncode == 1 and not ended.stdout and b"--any-header" in ended.stderr
-check(is_refused, "an older one has no decision, so by default nothing is read")
+check(is_refused, "without a decision, by default nothing is read")
 for option in ["--any-header"], ["--header", "0x" + grid.id.hex()]:
     check(run("get", "--slot", 0, *option, "--node", url).stdout == grid.blob, f"but it is with {option[0]}")
 check(light("get", grid.commitment(48, grid.blob[48:]), "--node", url).returncode == 0, "also by the light client")

@@ -55,9 +55,7 @@ def verify(name, *lost):
     (folder / "proof.json").write_bytes(proof)
     trusted = ["--validators", "set.json", "--chain", by_hand.CHAIN, "--committee", fleet.chain.network["committee"]]
     facts = ["--randomness", decision["slot"]["randomness"], "--header", decision["accepted"]["header"]]
-    verified = run("verify", "proof.json", *trusted, *facts)
-    by_place = run("verify", "proof.json", *trusted, *facts, "--place-only", "--commitment", f"0x{commitment.hex()}")
-    check((by_place.returncode == 0) == (status == 200), "any proof that it gives shows the place")
+    verified = run("verify", "proof.json", *trusted, *facts, "--commitment", f"0x{commitment.hex()}")
     return status, verified.returncode, verified.stderr.decode()
 
 

@@ -74,7 +74,7 @@ test("a forged proof is passed over", async (t) => {
     chain: json.bytes(base.chain),
     validators: parseValidatorSet(base.validators),
     randomness: json.bytes(base.randomness),
-    votesOnly: true,
+    headerId: json.bytes(base.header_id),
     committee: base.committee,
     quorum: base.quorum,
   };

@@ -35,16 +35,6 @@ impl Verified {
         let proof = parse(json)?;
         Ok(Self { commitment: proof.verify_for(trusted, sought)?, proof })
     }
-
-    /// The same, but it shows only where the bytes are: see [`Proof::verify_place_for`].
-    pub fn check_place(
-        json: &[u8],
-        trusted: &Trusted,
-        sought: Option<&Commitment>,
-    ) -> Result<Self, Unproven> {
-        let proof = parse(json)?;
-        Ok(Self { commitment: proof.verify_place_for(trusted, sought)?, proof })
-    }
 }
 
 pub(crate) fn parse(json: &[u8]) -> Result<Proof, Unproven> {

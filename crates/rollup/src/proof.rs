@@ -86,7 +86,7 @@ pub struct Trusted {
     pub validators: ValidatorSet,
     /// The randomness of that slot.
     pub randomness: Hash,
-    /// The header that the chain accepted in that slot. Without it the votes alone are believed.
+    /// The header that the chain accepted in that slot, or `None` if it accepted none, so that no proof holds.
     pub header: Option<HeaderId>,
     /// How many validators vote in a slot.
     pub committee: u32,
@@ -104,7 +104,7 @@ pub enum ProofError {
     LaterSet(u64),
     #[error("randomness: the chain had other randomness in this slot")]
     OtherRandomness,
-    #[error("header: the chain accepted another header in this slot")]
+    #[error("header: the chain did not accept this header in this slot")]
     OtherHeader,
     #[error("header: the builder did not sign this header for this slot")]
     Header,
@@ -158,7 +158,25 @@ impl Proof {
     /// The committee is drawn here from the chain's randomness. If the proof could name its own
     /// committee or randomness, a quorum of colluders from anywhere in the set could forge one.
     pub fn verify(&self, trusted: &Trusted) -> Result<(Place, Digest), ProofError> {
-        self.check(trusted, true)
+        let (id, AcceptedHeader { context, header, .. }) =
+            (self.check_header(trusted)?, &self.accepted);
+        self.inclusion.verify(context, &header.commitment, self.offset, &self.payload)?;
+        let range = self.offset as u64..(self.offset + self.payload.len()) as u64;
+        let (place, digest) =
+            (Place { slot: context.slot, header: id, range }, Digest::of(&self.payload));
+        let start = match &self.table {
+            Some(table) => {
+                table.verify(context, &header.commitment).map_err(ProofError::Table)?;
+                &table.bytes[..]
+            }
+            None if self.inclusion.before.len() == self.offset => &self.inclusion.before,
+            None => return Err(ProofError::NoTable),
+        };
+        let table = Table::parse(start, header.commitment.length as usize);
+        if table.find(digest).as_ref() != Some(&place.range) {
+            return Err(ProofError::NotListed);
+        }
+        Ok((place, digest))
     }
 
     /// The proof of `start`, which is a blob's first whole columns. It fails if the builder committed to others.
@@ -221,7 +239,7 @@ impl Proof {
         if !header.is_valid(&keys, context, builder) {
             return Err(ProofError::Header);
         }
-        if trusted.header.is_some_and(|accepted| accepted != id) {
+        if trusted.header != Some(id) {
             return Err(ProofError::OtherHeader);
         }
         let committee = validators.draw_committee(trusted.randomness, trusted.committee);
@@ -245,29 +263,6 @@ impl Proof {
         Ok(id)
     }
 
-    fn check(&self, trusted: &Trusted, needs_table: bool) -> Result<(Place, Digest), ProofError> {
-        let (id, AcceptedHeader { context, header, .. }) =
-            (self.check_header(trusted)?, &self.accepted);
-        self.inclusion.verify(context, &header.commitment, self.offset, &self.payload)?;
-        let range = self.offset as u64..(self.offset + self.payload.len()) as u64;
-        let (place, digest) =
-            (Place { slot: context.slot, header: id, range }, Digest::of(&self.payload));
-        let start = match &self.table {
-            Some(table) => {
-                table.verify(context, &header.commitment).map_err(ProofError::Table)?;
-                &table.bytes[..]
-            }
-            None if self.inclusion.before.len() == self.offset => &self.inclusion.before,
-            None if needs_table => return Err(ProofError::NoTable),
-            None => return Ok((place, digest)),
-        };
-        let table = Table::parse(start, header.commitment.length as usize);
-        if table.find(digest).as_ref() != Some(&place.range) {
-            return Err(ProofError::NotListed);
-        }
-        Ok((place, digest))
-    }
-
     /// Checks every part, and that it is a proof of `sought`, if that is given. It gives the generic
     /// commitment that has been proven.
     pub fn verify_for(
@@ -275,23 +270,7 @@ impl Proof {
         trusted: &Trusted,
         sought: Option<&Commitment>,
     ) -> Result<Commitment, ProofError> {
-        Self::name(self.verify(trusted)?, sought)
-    }
-
-    /// Like [`Proof::verify_for`], but it takes a proof that lacks the table, as earlier versions
-    /// made them. That shows where the bytes are, and a gateway may yet deny that they are listed.
-    pub fn verify_place_for(
-        &self,
-        trusted: &Trusted,
-        sought: Option<&Commitment>,
-    ) -> Result<Commitment, ProofError> {
-        Self::name(self.check(trusted, false)?, sought)
-    }
-
-    fn name(
-        (place, digest): (Place, Digest),
-        sought: Option<&Commitment>,
-    ) -> Result<Commitment, ProofError> {
+        let (place, digest) = self.verify(trusted)?;
         let proven = Commitment::Generic(place, digest);
         if sought.is_some_and(|it| *it != proven && *it != Commitment::Keccak(digest)) {
             return Err(ProofError::OtherCommitment(proven.into()));

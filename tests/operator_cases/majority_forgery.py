@@ -1,5 +1,4 @@
 """A colluding majority votes for a blob that was never published. No checker may take that for a proof."""
-# known bug open-14: FAILED: with --votes-only, a majority cannot prove bytes that were never published
 
 import os
 
@@ -11,7 +10,8 @@ from scripted import Grid, Key, Validators, bundle
 SIZE, COLLUDERS = 20, 12
 validators = Validators(SIZE, SIZE)
 true = Grid(Key(), 16, 41, os.urandom(32), bundle(b"what was published")[0])
-validators.votes(true)
+genuine = true.proof(validators.votes(true), 48, 18)
+check(validators.check("rust", genuine).returncode == 0, "control: a genuine proof holds")
 false = Grid(Key(), 16, 41, true.randomness, bundle(b"never published")[0])
 
 
@@ -21,5 +21,5 @@ def status(voters: int) -> int:
 
 
 check(status(SIZE - COLLUDERS) == 1, "control: a minority's votes prove nothing")
-check(status(COLLUDERS) == 1, "with --votes-only, a majority cannot prove bytes that were never published")
+check(status(COLLUDERS) == 1, "a majority cannot prove bytes that were never published")
 passed()
