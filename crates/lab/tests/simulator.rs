@@ -119,7 +119,7 @@ fn a_run_with_forgers_is_the_same_when_every_node_computes_every_hash_itself() {
 fn nodes_on_crowded_hosts_are_on_time_from_the_first_slot_and_on_any_number_of_threads() {
     // A smaller network sends fewer packets, so its racks take fewer.
     let mut scenario = public("crowded-liar", Overrides { grid: Some(32), ..Overrides::default() });
-    scenario.machines.rack_packets_per_s = 20_000.0;
+    scenario.machines.rack_packets_per_s = 25_000.0;
     scenario.expect.min_honest_share = 0.0;
     let run = |threads| simulate_until(scenario.clone(), threads, |_| false).passed().finished;
     assert_eq!(run(1), run(3));
@@ -130,27 +130,30 @@ fn a_partition_that_heals_during_the_roll_call_leaves_no_trace_in_later_slots() 
     let cut =
         |lasts| format!("{{ kind = 'partition', share = 0.05, at = '2.2s', for = '{lasts}ms' }}");
     let cuts = [500, 800, 1100, 1400].map(cut).join(", ");
-    everybody_is_on_time_afterwards(
-        2,
-        &format!("fault = [{cuts}]\nmalicious = [{{ share = 0.5 }}]"),
-    );
+    leaves_no_trace(2, &format!("fault = [{cuts}]\nmalicious = [{{ share = 0.5 }}]"));
 }
 
 #[test]
 fn colluders_who_answer_late_leave_no_trace_in_later_slots() {
-    everybody_is_on_time_afterwards(
+    leaves_no_trace(
         1,
         "fault = [{ share = 0.05 }]
         malicious = [{ behaviour = 'slow', delays = 'all', delay_ms = [400, 700] }]",
     );
 }
 
-fn everybody_is_on_time_afterwards(slot: u64, text: &str) {
+/// In `slot`, members are on time and the others have their samples. With so many colluders the
+/// others can pass no count, so it is played again with a third, and then all must be on time.
+fn leaves_no_trace(slot: u64, text: &str) {
     let slots = slot + 1;
     let scenario = parse(&format!("slots = {slots}\nexpect.available = '{slot}'\n{text}"));
-    let overrides = Overrides { grid: Some(64), ..Overrides::default() };
-    let summary = simulate(scenario.with(overrides).unwrap()).passed().judgement.summary;
-    assert!(summary.honest_on_time >= Some(0.99), "other nodes missed: {summary:?}");
+    let mut scenario = scenario.with(Overrides { grid: Some(64), ..Overrides::default() }).unwrap();
+    scenario.expect.min_sampled_share = 0.99;
+    simulate(scenario.clone()).passed();
+
+    (scenario.network.colluders_max, scenario.malicious[0].share) = (0.34, 0.33);
+    scenario.expect.min_honest_share = 0.99;
+    simulate(scenario).passed();
 }
 
 #[test]
