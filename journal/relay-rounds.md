@@ -3,6 +3,8 @@
 The first relay was one queue that stopped at its first error and believed each answer. Nine bugs came of that, from [settlement-3](bugs/settlement-3.md) on.
 Now each round reads the contract at one block, lists what the gateway has confirmed, and sends the difference.
 
+Handovers no longer wait, and the contract has no "two terms", since it [keeps every unexpired term](every-unexpired-term.md). What follows on those is the design that lost.
+
 | Question | Chosen | Rejected |
 |---|---|---|
 | Several roots in a block | Up to 48 nonces at once: 12 million gas, and eight times what slots of 2 s make (*derived*). | A `submitMany` saves 21,000 of 253,000 gas, and contracts that are deployed lack it. |

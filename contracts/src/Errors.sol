@@ -5,7 +5,7 @@ pragma solidity ^0.8.28;
 
 /// The bytes are not a valid encoding.
 error Malformed();
-/// The term that signed is neither the newest nor the one before it.
+/// The term that signed is neither the first nor one that has been handed over to.
 error UnknownTerm();
 /// The term that signed has expired.
 error Expired();

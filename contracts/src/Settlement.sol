@@ -7,7 +7,8 @@ import {Term, Terms} from "./Terms.sol";
 
 /// @title Checks that Larkspur published a payload.
 /// @notice It follows Larkspur's signers from term to term, and keeps the root that they sign for a slot. Anybody
-/// can relay those. It has no owner, and cannot be upgraded. spec/settlement.md has the formats.
+/// can relay those, in any order: a term's roots are taken until it expires, however many handovers have followed.
+/// It has no owner, and cannot be upgraded. spec/settlement.md has the formats.
 contract Settlement {
     /// A slot's root, and the hash of the block before the one in which it was taken. It never changes.
     struct Receipt {
@@ -23,9 +24,10 @@ contract Settlement {
     bytes3 private constant NITRO_PREFIX = 0x014c01;
     uint256 private constant NITRO_HEAD_BYTES = 35;
 
-    /// @notice The last term that has been handed over to.
-    Term public newestTerm;
-    bytes32 private previousTermId;
+    uint64 private immutable FIRST_NUMBER;
+    Term private newest;
+    /// The first slot of a term's successor, which is never zero. It is zero if the term has not handed over here.
+    mapping(bytes32 id => uint64 slot) private endOf;
     /// @notice The receipt of a slot. Its anchor is zero if its root has not been taken.
     mapping(uint64 slot => Receipt) public receipt;
 
@@ -34,20 +36,22 @@ contract Settlement {
 
     /// @param firstTerm The term to trust. Users must check its ID against the Larkspur chain.
     constructor(bytes memory firstTerm) {
-        begin(Terms.summarise(firstTerm));
+        Term memory term = Terms.summarise(firstTerm);
+        FIRST_NUMBER = term.number;
+        begin(term);
     }
 
     /// @notice Takes the certificate of a slot's root, or of a handover to the next term.
     function submit(bytes calldata certificate) external {
         (bytes calldata encodedTerm, bytes calldata subject, bytes calldata end) = split(certificate);
         Term memory term = Terms.summarise(encodedTerm);
-        bool isNewest = term.id == newestTerm.id;
-        require(isNewest || term.id == previousTermId, UnknownTerm());
+        bool isNewest = term.id == newest.id;
+        require(isNewest || endOf[term.id] != 0, UnknownTerm());
         require(block.timestamp < term.expiry, Expired());
 
         if (subject[0] == ROOT) {
             uint64 slot = uint64(bytes8(subject[1:]));
-            require(slot >= term.firstSlot && (isNewest || slot < newestTerm.firstSlot), OutOfTerm());
+            require(slot >= term.firstSlot && (isNewest || slot < endOf[term.id]), OutOfTerm());
             require(receipt[slot].anchor == 0, Taken());
             receipt[slot] = Receipt(bytes32(subject[41:]), blockhash(block.number - 1));
             emit RootTaken(slot, bytes32(subject[9:]), bytes32(subject[41:]));
@@ -56,11 +60,20 @@ contract Settlement {
             bool isSameChain = bytes32(subject[1:]) == bytes32(encodedTerm);
             require(isSameChain && next.number > term.number && next.firstSlot > term.firstSlot, NotSuccessor());
             require(isNewest, Taken());
-            previousTermId = term.id;
+            endOf[term.id] = next.firstSlot;
             begin(next);
         }
         // This is last because it costs most, so a relayer that has lost a race pays little. A revert undoes the above.
         Terms.requireQuorum(encodedTerm, keccak256(bytes.concat("larkspur statement v1", term.id, subject)), end);
+    }
+
+    /// @notice The last term that has been handed over to, and the number of the term that this contract began with.
+    function newestTerm()
+        external
+        view
+        returns (bytes32 id, uint64 number, uint64 firstSlot, uint64 expiry, uint64 firstNumber)
+    {
+        return (newest.id, newest.number, newest.firstSlot, newest.expiry, FIRST_NUMBER);
     }
 
     /// @notice Whether `proof` shows that the payload with the Keccak-256 `digest` was published. If so, its first
@@ -102,7 +115,7 @@ contract Settlement {
     }
 
     function begin(Term memory term) private {
-        newestTerm = term;
+        newest = term;
         emit TermBegun(term.number, term.id, term.firstSlot, term.expiry);
     }
 

@@ -6,7 +6,9 @@
 
 **Fix.** At such a gateway the relay tries the 16 numbers before, until the ID is the contract's. If lower numbers remain untried, it warns, and the handover waits as for any list that is lacking.
 
-**Test.** `older_roots_are_found_at_a_gateway_that_names_no_previous_term`, in the relay's stories.
+**Since.** That rule is gone, now that [the contract keeps every unexpired term](../every-unexpired-term.md).
+
+**Test.** `a_new_relay_finds_the_puts_of_every_unexpired_term`, in the relay's stories.
 
 **Cost.** A gateway of that version which lacks the previous term gets up to 16 more calls in a round, and one handover may wait for up to an hour.
 

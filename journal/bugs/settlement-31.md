@@ -6,6 +6,8 @@
 
 **Fix.** A handover waits until the gateway says that the root is gone, until the root's term expires, or until the contract's own expiry is near. Only a certificate that the contract itself refuses is still given up after an hour. A foreign archive gives 503 and an incomplete list.
 
+**Since.** Nothing waits any more, now that [the contract keeps every unexpired term](../every-unexpired-term.md).
+
 **Test.** `no_outage_that_ends_well_before_the_expiry_loses_a_root` in the relay's stories, and the end of the case `settlement_from_sources`.
 
 **Cost.** While a handover waits, no root of the next term is taken, and Nitro's poster falls back. With a damaged root that nobody restores or gives up, that can last until its term expires. `LarkspurContractBehind` fires after ten minutes.

@@ -6,7 +6,9 @@
 
 **Fix.** Once the search for that term has found nothing for an hour, the gateway is taken to lack it. Outages do not count.
 
-**Test.** `a_previous_term_that_the_gateway_cannot_name_holds_a_handover_for_an_hour`.
+**Since.** That rule is gone, now that [the contract keeps every unexpired term](../every-unexpired-term.md).
+
+**Test.** `a_handover_goes_at_once_whatever_fails`, in the relay's stories.
 
 **Cost.** After 16 void terms in a row, such a gateway must be upgraded within the hour, or a late root is shut out. A restarted relay begins the hour again.
 

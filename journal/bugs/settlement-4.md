@@ -6,7 +6,7 @@
 
 **Fix.** In [the relay's rounds](../relay-rounds.md) each item has its own retries. The relay reads which two terms the contract takes, and needs no revert data. The gateway serves a term's parts apart, and live certificates from memory.
 
-**Test.** `a_damaged_root_holds_up_…`, `a_handover_goes_well_before_…` and `roots_from_before_…`, in `crates/relay/tests/stories`. The case `settlement_objects`.
+**Test.** `a_damaged_root_holds_up_…`, `a_handover_goes_at_once_…` and `roots_from_before_…`, in `crates/relay/tests/stories`. The case `settlement_objects`.
 
 **Cost.** An older root that keeps failing holds the next term's roots back for up to an hour.
 

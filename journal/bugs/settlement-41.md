@@ -6,7 +6,9 @@
 
 **Fix.** Only the time between refusals counts, and at most a minute of each gap.
 
-**Test.** `an_outage_does_not_count_towards_the_hour_of_a_refused_root`.
+**Since.** That rule is gone, now that [the contract keeps every unexpired term](../every-unexpired-term.md).
+
+**Test.** `a_root_that_has_long_been_refused_is_sent_once_it_is_repaired`, in the relay's stories.
 
 **Cost.** None.
 

@@ -6,7 +6,9 @@
 
 **Fix.** Once a handover waits for nothing else, the relay asks for each such root once more. That look counts for 30 s, and 2 s more for each root. At the handover's deadline nothing has changed: older roots get one try, and it goes.
 
-**Test.** `a_root_that_was_gone_is_asked_for_once_more_before_the_handover`, in the relay's stories.
+**Since.** That rule is gone, now that [the contract keeps every unexpired term](../every-unexpired-term.md).
+
+**Test.** `a_root_that_was_gone_is_asked_for_until_its_term_expires`, in the relay's stories.
 
 **Cost.** A handover that shuts a root out goes at least one round of 2 s later.
 

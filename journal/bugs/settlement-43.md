@@ -6,7 +6,9 @@
 
 **Fix.** The wait is at most a quarter of the longer of the last two steps from one term's expiry to the next, and still at least 24 s. Expiries that do not grow tell nothing, and the slot numbers then decide as before.
 
-**Test.** `skipped_slot_numbers_hold_no_handover_beyond_a_short_term` and `a_handover_waits_for_finality_only_if_a_term_is_long`, in the relay's stories.
+**Since.** That rule is gone, now that [the contract keeps every unexpired term](../every-unexpired-term.md).
+
+**Test.** `skipped_slot_numbers_hold_no_handover_beyond_a_short_term`, in the relay's stories.
 
 **Cost.** Such terms are now as open to settlement-9 as other short ones.
 

@@ -1,4 +1,4 @@
-"""A reorganisation undoes a late root and the handover that shuts it out, and mines the handover alone.
+"""A reorganisation undoes a late root and the next handover, and mines the handover alone.
 
 The terms are short, so the relay cannot wait for that root to be final. The put must still settle.
 """
@@ -34,9 +34,9 @@ net.evm.rpc("evm_revert", before)
 check(net.newest_term() == 1 and not net.has_root(slot), "both are undone")
 net.evm.rpc("eth_sendRawTransaction", signed)
 wait_for("the handover is mined again", lambda: net.evm.rpc("eth_getTransactionReceipt", sent))
-check(net.newest_term() == 1, "it has not shut the root out")
+check(net.newest_term() == 2 and not net.has_root(slot), "it has overtaken the root")
 
 start("relay-again", *arguments)
-wait_for("the contract reaches the last term", lambda: net.newest_term() == 2)
-check(net.verifies(net.served(f"proofs/{commitment}")), "and verifies the put")
+wait_for("the root is relayed again", lambda: net.has_root(slot))
+check(net.verifies(net.served(f"proofs/{commitment}")), "and the contract verifies the put")
 passed()

@@ -1,9 +1,8 @@
-"""Bytes from before a contract's first term are put again after its deployment. That confirmed put must settle."""
-# known bug settlement-44: FAILED: the repeated put settles
+"""Bytes from the term before the current one are put again after a deployment. That confirmed put must settle."""
 
 import os
 
-from harness import call, check, need, passed, wait_for
+from harness import call, check, need, passed, run, wait_for
 
 need("anvil", modules=["Crypto"])
 from signing_fleet import SigningFleet
@@ -16,8 +15,9 @@ net.served(f"proofs/{net.put(payload)}")
 net.begin_term()
 net.fleet.wait_slots(2)
 wait_for("the gateway is in the second term", lambda: net.served("terms/current")["term"] == "1")
+refused = run("settlement", "deploy", "--term", 1, *net.ends())
+check(refused.returncode == 2 and b"begin with term 0" in refused.stderr, "no contract begins with so young a term")
 net.deploy()
-check(net.newest_term() == 1, "the contract begins with the second term")
 
 repeated = net.relay(net.put(payload))
 status, answer = call(net.port, "/put?namespace=again", payload)[:2]

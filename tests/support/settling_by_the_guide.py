@@ -88,15 +88,9 @@ class Story(Operator):
         relays[0].kill()
         relays[0] = relay(0)
 
-        def settled() -> bool:
-            """Terms are so short here that a stalled machine can miss a whole one, and with it the root."""
-            proof = self.served(f"proofs/{self.put()}")
-            signed_in = int(self.served(f"slots/{proof['slot']}")["term"])
-            check(signed_in > term, "new signers have certified the next batch")
-            wait_for("the relays get to it", lambda: self.newest_term() > signed_in + 1 or self.verifies(proof))
-            return self.verifies(proof)
-
-        wait_for("the contract verifies it", settled)
+        proof = self.served(f"proofs/{self.put()}")
+        check(int(self.served(f"slots/{proof['slot']}")["term"]) > term, "new signers have certified the next batch")
+        wait_for("the contract verifies it", lambda: self.verifies(proof))
         check(all(process.poll() is None for process in relays), "neither relay has upset the other")
 
     def said(self) -> str:
@@ -106,10 +100,6 @@ class Story(Operator):
         for row, pattern in GAS.items():
             stated = int(re.findall(rf"\| {row} \| ([\d,]+) \|", GUIDE)[0].replace(",", ""))
             most = 1.01 * stated + (LATE_SIGNER_GAS if row.startswith("A ") else 0)
-
-            def least(pattern: str = pattern, most: float = most) -> int:
-                """A handover that names roots costs more than the table says. A plain one follows the last put."""
-                return min((int(gas) for gas in re.findall(pattern, self.said()) if int(gas) < most), default=0)
-
-            used = wait_for(f"{row} is printed with under {most:.0f} gas", least)
+            printed = wait_for(f"{row} is printed", lambda pattern=pattern: re.findall(pattern, self.said()))
+            used = min(map(int, printed))
             check(0.99 * stated < used < most, f"it took {used} gas, and the guide says {stated}")

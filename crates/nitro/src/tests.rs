@@ -109,9 +109,8 @@ impl Transport for Model {
                 "l1BlockNumber": self.is_arbitrum.then_some("0x1"),
                 "logsBloom": Hex([0; 256]),
             }),
-            "eth_getStorageAt" => json!(Hex([0; 32])),
             "eth_call" if parameters[0]["data"] == json!(Data(abi::newest_term())) => {
-                json!(Data([1, NEWEST, 0, self.head_time + 1].map(word).concat()))
+                json!(Data([1, NEWEST, 0, self.head_time + 1, NEWEST].map(word).concat()))
             }
             "eth_call" if has_root && parameters[0]["to"] == json!(CONTRACT) => {
                 json!(Data([proof().root(), [2; 32]].concat()))

@@ -6,13 +6,11 @@
 use std::time::Duration;
 
 use larkspur_settlement::{Term, abi};
-use larkspur_text::json::Hex;
 use tokio::time::{Instant, sleep};
 
 use crate::ethereum::{Address, Block, EthereumError};
 use crate::outbox::Outbox;
 use crate::report::{Event, RelayError, Result, Unserved};
-use crate::served::{ServedTerm, Source, wait_for};
 use crate::view::Contract;
 use crate::wallet::Wallet;
 
@@ -27,22 +25,6 @@ pub struct Deployed {
     pub address: Address,
     /// The gas of its deployment, if the node has given the receipt.
     pub gas: Option<u64>,
-}
-
-/// The gateway's term `number`, or else its current one. It must have the ID `expected`, if that is given.
-pub async fn first_term(
-    source: &dyn Source,
-    number: Option<u64>,
-    expected: Option<Hex<32>>,
-    patience: Duration,
-) -> Result<Term> {
-    let name = number.map_or("current".into(), |number| number.to_string());
-    let ServedTerm { encoding, .. } = wait_for(source, format!("terms/{name}"), patience).await?;
-    let term = Term::from_bytes(&encoding.0).map_err(|_| RelayError::WrongAnswer)?;
-    match expected.filter(|expected| expected.0 != term.id().0) {
-        Some(expected) => Err(RelayError::OtherTerm(term.number, Hex(term.id().0), expected)),
-        None => Ok(term),
-    }
 }
 
 /// Makes a contract that trusts `term`. Once that is sent, it outlasts failures for `patience`.

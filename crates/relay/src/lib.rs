@@ -8,12 +8,14 @@
 //! | `view` | the contract as of one block, and which blocks have been replaced |
 //! | `fees`, `wallet` | prices and signs a transaction |
 //! | `outbox` | gets many transactions mined, in order |
+//! | `first_term` | chooses the term that a new contract trusts |
 //! | `deploy` | makes the contract |
 //! | `relay` | decides what to send |
 
 mod deploy;
 mod ethereum;
 mod fees;
+mod first_term;
 mod outbox;
 mod relay;
 mod report;
@@ -21,8 +23,9 @@ mod served;
 mod view;
 mod wallet;
 
-pub use self::deploy::{Deployed, deploy, first_term};
+pub use self::deploy::{Deployed, deploy};
 pub use self::ethereum::{Address, Block, Ethereum, EthereumError, Quantity, Transport};
+pub use self::first_term::first_term;
 pub use self::relay::Relay;
 pub use self::report::{Event, Item, RelayError, Unserved};
 pub use self::served::{ServedProof, ServedRoot, ServedTerm, Source};

@@ -101,19 +101,9 @@ impl<'a, T: Copy + PartialEq> Outbox<'a, T> {
         self.waiting().any(|waiting| waiting == label)
     }
 
-    /// Whether a transaction with this `label` is waiting, or was mined lately.
-    pub fn has_sent(&self, label: T) -> bool {
-        self.sent.values().any(|sent| sent.label == label)
-    }
-
     /// The nonce that the next transaction gets.
     pub fn next_nonce(&self) -> u64 {
         (self.count..u64::MAX).find(|nonce| !self.sent.contains_key(nonce)).unwrap_or(u64::MAX)
-    }
-
-    /// Stops sending the transaction with this `label`. The next one takes its nonce, and outbids it.
-    pub fn withdraw(&mut self, label: T) {
-        self.sent.retain(|_, sent| sent.label != label);
     }
 
     /// Finds out which transactions are mined as of `head`. Each round begins with this.

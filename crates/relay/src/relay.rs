@@ -5,6 +5,7 @@
 //!
 //! Invariants:
 //! - Each root and each handover has its own retries, and its failure ends no round.
+//! - Nothing waits for a root. The contract takes each until its term expires, whatever has come since.
 //! - What was read at a block counts only while that block is on the chain.
 //! - Only a final block makes the relay give a root up, or call the contract dead.
 //!
@@ -12,23 +13,19 @@
 //! |---|---|
 //! | `attempts` | whether one item is sent now, left to another relay, or tried later |
 //! | `roots` | which roots are wanted, and in which order |
-//! | `handover` | when the contract moves to the next term |
 //! | `settle` | when one payload is done |
 
 mod attempts;
-mod handover;
-mod lasting;
 mod roots;
 mod settle;
 
 use std::collections::BTreeMap;
 use std::time::{Duration, UNIX_EPOCH};
 
-use larkspur_text::json::Hex;
+use larkspur_text::json::{Data, Hex};
 use tokio::time::{Instant, sleep};
 
-use self::attempts::Attempts;
-use self::handover::Hold;
+use self::attempts::{Attempts, certificate_of};
 use self::roots::Roots;
 use crate::ethereum::{Address, Block, EthereumError};
 use crate::outbox::Outbox;
@@ -49,7 +46,7 @@ const HEAD_AGE_MAX: Duration = Duration::from_mins(5);
 enum Concern {
     Ethereum,
     Gateway,
-    PreviousTerm,
+    EarlierTerm(u64),
     Sending,
     Resending,
     Item(Item),
@@ -70,7 +67,6 @@ pub struct Relay<'a> {
     finalized: Option<Block>,
     roots: Roots,
     attempts: BTreeMap<Item, Attempts>,
-    holds: BTreeMap<u64, Hold>,
     /// How long an item is left to another relay, which has won the last race.
     standby: Duration,
     troubles: BTreeMap<Concern, String>,
@@ -99,7 +95,6 @@ impl<'a> Relay<'a> {
             finalized: None,
             roots: Roots::default(),
             attempts: BTreeMap::new(),
-            holds: BTreeMap::new(),
             standby: Duration::ZERO,
             troubles: BTreeMap::new(),
             started_at: Instant::now(),
@@ -122,7 +117,11 @@ impl<'a> Relay<'a> {
     /// Makes a round, and fails only if the contract is dead or the relay was given the wrong one.
     async fn step(&mut self) -> Result<()> {
         match self.round().await {
-            Err(error @ (RelayError::Expired(_) | RelayError::OtherTerm(..))) => return Err(error),
+            Err(
+                error @ (RelayError::Expired(_)
+                | RelayError::OtherTerm(..)
+                | RelayError::Outdated(_)),
+            ) => return Err(error),
             Err(error @ RelayError::NoContract(_)) if self.has_wrong_address() => {
                 return Err(error);
             }
@@ -133,10 +132,8 @@ impl<'a> Relay<'a> {
 
     async fn round(&mut self) -> Result<()> {
         let view = self.read_contract().await?;
+        let first_term = view.first_number.ok_or(RelayError::Outdated(self.contract.address))?;
         self.follow_chain(&view.block).await?;
-        if view.block.timestamp.0 >= view.newest.expiry {
-            return Err(self.why_expired(&view).await?);
-        }
         let resent = self.outbox.resend(&view.block).await;
         self.note(Concern::Resending, resent.map_err(RelayError::from));
 
@@ -144,15 +141,40 @@ impl<'a> Relay<'a> {
             Err(error @ RelayError::OtherTerm(..)) if !self.has_matched_terms => return Err(error),
             served => self.note(Concern::Gateway, served),
         };
-        let knows_older_roots = self.list_roots(&view, served.as_ref()).await;
-        let handover = self.due_handover(&view, served);
-        let is_last_call = handover.is_some() && self.is_last_call(&view);
-        self.send_roots(&view, is_last_call).await;
-        if let Some(handover) = handover {
-            self.send_handover(&view, handover, knows_older_roots, is_last_call).await;
+        let has_expired = view.block.timestamp.0 >= view.newest.expiry;
+        if let Some(served) = served {
+            if !has_expired {
+                self.send_handover(&view, served.handover.as_ref()).await;
+            }
+            if self.goal.is_none() {
+                self.list_roots(&view, first_term, served).await;
+            }
         }
-        self.drop_closed_roots(&view).await;
-        Ok(())
+        // An earlier term may expire after the newest, so its roots go even then.
+        self.send_roots(&view).await;
+        self.drop_expired_roots().await;
+        if has_expired { Err(self.why_expired(&view).await?) } else { Ok(()) }
+    }
+
+    /// Sends the handover of the contract's newest term, as soon as the gateway has its `certificate`.
+    async fn send_handover(&mut self, view: &View, certificate: Option<&Data>) {
+        let (term, item) = (view.newest.number, Item::Handover(view.newest.number));
+        let is_past = |item: &Item| matches!(item, Item::Handover(old) if *old != term);
+        self.attempts.retain(|item, _| !is_past(item));
+        self.troubles.retain(|concern, _| !matches!(concern, Concern::Item(item) if is_past(item)));
+        if self.goal.is_some_and(|(_, wanted)| wanted <= term) || !self.is_due(item) {
+            return;
+        }
+        let step = match certificate.map(|bytes| certificate_of(item, bytes)) {
+            Some(Ok(certificate)) => self.plan(item, &certificate).await,
+            Some(Err(error)) => Err(error),
+            None if self.goal.is_none() => return,
+            None => {
+                self.troubles.insert(Concern::Item(item), format!("{item} has no certificate yet"));
+                return;
+            }
+        };
+        self.take(view, item, step, view.newest.expiry).await;
     }
 
     async fn read_contract(&mut self) -> Result<View> {
@@ -174,9 +196,7 @@ impl<'a> Relay<'a> {
     /// Undoes what was read at blocks that have been replaced, and finds out what has been mined.
     async fn follow_chain(&mut self, head: &Block) -> Result<()> {
         let shared = self.heads.follow(self.contract.ethereum, head).await?;
-        for slot in self.roots.undo_after(shared) {
-            self.withdraw_handovers_after(slot);
-        }
+        self.roots.undo_after(shared);
         self.outbox.follow(head).await?;
         let receipts = self.outbox.receipts().await;
         self.take_receipts(&receipts);

@@ -46,7 +46,7 @@ impl fmt::Display for Event {
             Self::Deploying(address) => write!(f, "deploying the contract at {address}"),
             Self::Relayed(item, gas, hash) => write!(f, "relayed {item}: {gas} gas, in {hash}"),
             Self::Lost(item) => {
-                write!(f, "warning: skipped {item}: the contract no longer takes its term")
+                write!(f, "warning: skipped {item}: its term has expired")
             }
             Self::Trouble(trouble) => write!(f, "warning: {trouble}; trying again"),
         }
@@ -91,8 +91,14 @@ pub enum RelayError {
     Expired(u64),
     #[error("the contract refuses {0}: {1}")]
     Refused(Item, Refusal),
-    #[error("{0} waits, because it would shut out roots of the term before")]
-    Held(Item),
+    #[error(
+        "the contract at {0} keeps only two terms, so a handover could shut out roots; deploy a new one, and until then run the relay that deployed it"
+    )]
+    Outdated(Address),
+    #[error(
+        "term {0} began under half an hour ago, so a repeated put may be confirmed in a slot that the contract could never take; begin with term {1}, or wait"
+    )]
+    TooYoung(u64, u64),
     /// It has what has kept failing.
     #[error("{0}")]
     TimedOut(String),

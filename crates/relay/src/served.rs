@@ -26,9 +26,17 @@ pub(crate) async fn wait_for<T: DeserializeOwned>(
     path: String,
     patience: Duration,
 ) -> Result<T> {
+    with_patience(patience, || get(source, path.clone())).await
+}
+
+/// Repeats a `call` for `patience`, while the gateway does not have what that needs yet.
+pub(crate) async fn with_patience<T, F: Future<Output = Result<T>>>(
+    patience: Duration,
+    call: impl Fn() -> F,
+) -> Result<T> {
     let began = Instant::now();
     loop {
-        match get(source, path.clone()).await {
+        match call().await {
             Err(RelayError::Gateway(Unserved::NotYet(_))) if began.elapsed() < patience => {
                 sleep(Duration::from_millis(500)).await;
             }
@@ -46,6 +54,10 @@ pub struct ServedTerm {
     pub id: Hex<32>,
     /// The number of the last term before it that the gateway knows, and that is not void.
     pub previous: Option<Decimal<u64>>,
+    /// The numbers of the terms before it that may not have expired, in order.
+    pub unexpired: Vec<Decimal<u64>>,
+    /// Whether a repeated put can still be confirmed in a slot before it.
+    pub young: bool,
     /// The first slot that it signs.
     pub first_slot: Decimal<u64>,
     /// When its signatures cease to count.
@@ -57,8 +69,7 @@ pub struct ServedTerm {
     /// Its slots in which the gateway has confirmed a put, in order.
     pub slots_with_puts: Vec<Decimal<u64>>,
     /// Whether the archive has failed or is still being read, so that `previous` and `slots_with_puts` may leave some out.
-    /// A gateway that does not send this never sends `previous` either.
-    pub incomplete: Option<bool>,
+    pub incomplete: bool,
 }
 
 /// The answer at `slots/SLOT`.

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use larkspur_settlement::abi::{self, NewestTerm};
-use larkspur_settlement::{Refusal, Term, TermId};
+use larkspur_settlement::{Refusal, Term};
 use larkspur_text::json::{Data, Hex};
 use serde_json::{Value, json};
 
@@ -27,7 +27,8 @@ pub(crate) struct Contract<'a> {
 pub struct View {
     pub(crate) block: Block,
     pub(crate) newest: NewestTerm,
-    pub(crate) previous: Option<TermId>,
+    /// The number of its first term. A contract that keeps only its last two terms does not tell.
+    pub(crate) first_number: Option<u64>,
 }
 
 impl View {
@@ -36,11 +37,11 @@ impl View {
         Contract { ethereum, address }.view(ethereum.block("latest").await?).await
     }
 
-    /// Why the contract will take no more roots of `term`, if it has passed that term.
+    /// Why the contract will take no more roots of `term`, if that is before its newest.
     pub fn refusal_of(&self, term: &Term) -> Option<Refusal> {
         if term.number >= self.newest.number {
             None
-        } else if self.previous != Some(term.id()) {
+        } else if term.number < self.first_number.unwrap_or(self.newest.number - 1) {
             Some(Refusal::UnknownTerm)
         } else {
             (term.expiry <= self.block.timestamp.0).then_some(Refusal::Expired)
@@ -50,12 +51,12 @@ impl View {
 
 impl Contract<'_> {
     pub async fn view(&self, block: Block) -> Result<View> {
-        let newest = self.newest_term(block.state()).await?;
-        let word = json!([self.address, abi::PREVIOUS_TERM_WORD, block.state()]);
-        let previous = TermId(
-            self.ethereum.request_with_retries::<Hex<32>>("eth_getStorageAt", word).await?.0,
-        );
-        Ok(View { block, newest, previous: (previous != TermId::default()).then_some(previous) })
+        let parse = |answer: &[u8]| {
+            abi::parse_newest_term(answer)
+                .and_then(|term| Ok((term, abi::parse_first_number(answer)?)))
+        };
+        let (newest, first_number) = self.read(abi::newest_term(), block.state(), parse).await?;
+        Ok(View { block, newest, first_number })
     }
 
     pub async fn newest_term(&self, state: Value) -> Result<NewestTerm> {

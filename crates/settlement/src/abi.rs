@@ -15,11 +15,8 @@ use crate::tree::{Hash, keccak};
 
 /// The compiled contract. `contracts/build` writes it, and a test fails if it is stale.
 const CODE: &str = include_str!("Settlement.hex");
-/// The same of `contracts/src/Handover.sol`.
-const HANDOVER_CODE: &str = include_str!("Handover.hex");
-
-/// The word of the contract's storage that has the ID of the term before the newest, or zero. It has no getter.
-pub const PREVIOUS_TERM_WORD: &str = "0x2";
+/// The length of a [`NewestTerm`] in an answer.
+const NEWEST_TERM_BYTES: usize = 4 * 32;
 
 /// What the contract keeps of its newest term.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,21 +33,12 @@ pub fn create(first: &Term) -> Vec<u8> {
     creation(CODE, &[Bytes(&first.to_bytes())])
 }
 
-/// The data of a transaction with no recipient, which submits a `handover` to the contract at `address`
-/// only if that has the roots of `slots`.
-pub fn submit_after(address: [u8; 20], slots: &[u64], handover: &Certificate) -> Vec<u8> {
-    let mut contract = Hash::default();
-    contract[12..].copy_from_slice(&address);
-    let slots = Vec::from_iter(slots.iter().flat_map(|slot| slot.to_be_bytes()));
-    creation(HANDOVER_CODE, &[Word(contract), Bytes(&slots), Bytes(&handover.to_bytes())])
-}
-
 /// Relays a root or a handover.
 pub fn submit(certificate: &Certificate) -> Vec<u8> {
     call("submit(bytes)", &[Bytes(&certificate.to_bytes())])
 }
 
-/// Asks for the newest term. [`parse_newest_term`] reads the answer.
+/// Asks for the newest term. [`parse_newest_term`] and [`parse_first_number`] read the answer.
 pub fn newest_term() -> Vec<u8> {
     call("newestTerm()", &[])
 }
@@ -82,13 +70,23 @@ pub fn read_payload(proof: &PayloadProof, offset: u64, opening: &[u8]) -> Vec<u8
 
 /// Reads the answer to [`newest_term`].
 pub fn parse_newest_term(answer: &[u8]) -> Result<NewestTerm, Malformed> {
-    let [id, number, first_slot, expiry] = words(answer)?;
+    let [id, number, first_slot, expiry] =
+        words(answer.get(..NEWEST_TERM_BYTES).ok_or(Malformed)?)?;
     Ok(NewestTerm {
         id: TermId(id),
         number: integer(number)?,
         first_slot: integer(first_slot)?,
         expiry: integer(expiry)?,
     })
+}
+
+/// Reads the number of the contract's first term from the answer to [`newest_term`]. A contract that
+/// keeps only its last two terms does not give one.
+pub fn parse_first_number(answer: &[u8]) -> Result<Option<u64>, Malformed> {
+    match answer.get(NEWEST_TERM_BYTES..).ok_or(Malformed)? {
+        [] => Ok(None),
+        rest => words(rest).and_then(|[number]| integer(number)).map(Some),
+    }
 }
 
 /// Reads the answer to [`receipt`], which is `None` if the slot has no root. The empty answer of an

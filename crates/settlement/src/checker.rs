@@ -18,14 +18,15 @@ use crate::tree::{Hash, keccak};
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Checker {
     newest: Term,
-    previous: Option<TermId>,
+    /// Each term that has handed over, with the first slot of its successor.
+    ends: BTreeMap<TermId, u64>,
     receipts: BTreeMap<u64, Receipt>,
 }
 
 impl Checker {
     /// A checker that trusts the term `first`, and takes no slot before it.
     pub fn new(first: Term) -> Self {
-        Self { newest: first, previous: None, receipts: BTreeMap::new() }
+        Self { newest: first, ends: BTreeMap::new(), receipts: BTreeMap::new() }
     }
 
     /// The last term that it has been handed.
@@ -43,12 +44,12 @@ impl Checker {
     pub fn submit(&mut self, certificate: &[u8], now: u64, anchor: Hash) -> Result<(), Refusal> {
         let certificate = Certificate::from_bytes(certificate)?;
         let term = &certificate.term;
-        let is_newest = *term == self.newest;
-        Refusal::UnknownTerm.unless(is_newest || self.previous == Some(term.id()))?;
+        let (is_newest, end) = (*term == self.newest, self.ends.get(&term.id()).copied());
+        Refusal::UnknownTerm.unless(is_newest || end.is_some())?;
         Refusal::Expired.unless(now < term.expiry)?;
         match certificate.subject {
             Subject::Root { slot, root, .. } => {
-                let is_before_end = is_newest || slot < self.newest.first_slot;
+                let is_before_end = end.is_none_or(|end| slot < end);
                 Refusal::OutOfTerm.unless(slot >= term.first_slot && is_before_end)?;
                 Refusal::Taken.unless(self.receipt(slot).is_none())?;
                 certificate.check()?;
@@ -58,7 +59,8 @@ impl Checker {
                 Refusal::NotSuccessor.unless(successor.follows(term))?;
                 Refusal::Taken.unless(is_newest)?;
                 certificate.check()?;
-                (self.previous, self.newest) = (Some(term.id()), successor);
+                self.ends.insert(term.id(), successor.first_slot);
+                self.newest = successor;
             }
         }
         Ok(())

@@ -10,7 +10,7 @@ use strum::{EnumIter, IntoStaticStr};
 pub enum Refusal {
     #[error("the bytes are not a valid encoding")]
     Malformed,
-    #[error("the term that signed is neither the newest nor the one before it")]
+    #[error("the term that signed is neither the first nor one that has been handed over to")]
     UnknownTerm,
     #[error("the term that signed has expired")]
     Expired,

@@ -28,7 +28,7 @@ use std::sync::Arc;
 use larkspur_gateway::Gateway;
 use larkspur_gateway::retrieval::archive::{Annex, Archive, ArchiveError};
 use larkspur_rollup::commitment::Commitment;
-use larkspur_settlement::{Certificate, Listings, PayloadProof, Term};
+use larkspur_settlement::{Certificate, Hash, Listings, PayloadProof, Term};
 use larkspur_wire::Malformed;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
@@ -139,6 +139,25 @@ impl Collector {
         Ok(known.range(..number).next_back().copied())
     }
 
+    /// The numbers of the terms before `term` that may not have expired, in order.
+    pub fn unexpired_before(&self, term: &Term) -> impl Iterator<Item = u64> {
+        let numbers = self.desk.rosters().into_iter().map(|roster| roster.term.number);
+        numbers.filter(|number| *number < term.number)
+    }
+
+    /// Whether a repeated put can still be confirmed in a slot before `term`, as it can for half of a slot's custody.
+    pub fn is_young(&self, term: &Term) -> bool {
+        let repeats_within = self.desk.network.timing.custody() / 2;
+        self.desk.state.read(|snapshot| {
+            let Some(latest) = snapshot.decisions.latest() else { return true };
+            let before =
+                snapshot.decisions.iter().filter(|decision| decision.info.slot < term.first_slot);
+            before
+                .last()
+                .is_some_and(|last| latest.info.start.since(last.info.start) <= repeats_within)
+        })
+    }
+
     /// The certificate by which `term` names its successor, if there is one yet.
     pub async fn handover(&self, term: u64) -> Result<Option<Certificate>, ArchiveError> {
         let own = self.certificate_in(Object::Handover(term)).await;
@@ -218,7 +237,11 @@ impl Collector {
         let certified = match certificate {
             // The slot had a certificate, and a contract that has taken it needs it no more.
             Err(_) if self.archive().damaged_annexes().contains(&Object::Root(slot).name()) => None,
-            certificate => Some(certificate?.subject),
+            Err(lacking) => {
+                let listings = self.listings_in_unknown_term(slot, lacking).await?;
+                return self.path(slot, &listings, commitment);
+            }
+            Ok(certificate) => Some(certificate.subject),
         };
         let listings = match (listings, certified) {
             (Err(lacking), Some(subject)) => self.fetch_listings(slot, subject, lacking).await?,
@@ -227,6 +250,30 @@ impl Collector {
         if certified.is_some_and(|subject| subject != listings.subject()) {
             return Err(Lacking::Disputed);
         }
+        self.path(slot, &listings, commitment)
+    }
+
+    /// The path from a payload to the `root` that a client's contract has for `slot`. It needs no certificate.
+    pub async fn prove_against(
+        &self,
+        slot: u64,
+        root: Hash,
+        commitment: &Commitment,
+    ) -> Result<PayloadProof, Lacking> {
+        let listings = match self.listings(slot).await {
+            Ok(listings) if listings.root() != root => return Err(Lacking::Disputed),
+            Ok(listings) => listings,
+            Err(lacking) => self.borrow_listings(slot, root, lacking).await?,
+        };
+        self.path(slot, &listings, commitment)
+    }
+
+    fn path(
+        &self,
+        slot: u64,
+        listings: &Listings,
+        commitment: &Commitment,
+    ) -> Result<PayloadProof, Lacking> {
         self.look_for_puts(|other| other == slot);
         let is_named = |proof: &PayloadProof| {
             matches!(commitment, Commitment::Keccak(_)) || proof.commitment() == *commitment

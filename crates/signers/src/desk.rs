@@ -182,11 +182,15 @@ impl Desk {
         self.state.read(|snapshot| snapshot.decisions.latest().cloned())
     }
 
-    /// The slots in custody that have a blob and a term, newest first.
-    pub(crate) fn accepted(&self) -> Vec<(Arc<Decision>, Arc<Roster>)> {
+    /// The slots in custody that have a blob, newest first.
+    pub(crate) fn accepted_decisions(&self) -> impl Iterator<Item = Arc<Decision>> {
         let all = self.state.read(|snapshot| Vec::from_iter(snapshot.decisions.iter().cloned()));
-        let accepted = all.into_iter().rev().filter(|decision| decision.accepted.is_some());
-        accepted
+        all.into_iter().rev().filter(|decision| decision.accepted.is_some())
+    }
+
+    /// Those of them that have a term.
+    pub(crate) fn accepted(&self) -> Vec<(Arc<Decision>, Arc<Roster>)> {
+        self.accepted_decisions()
             .filter_map(|decision| Some((decision.clone(), self.roster_of(decision.info.slot)?)))
             .collect()
     }

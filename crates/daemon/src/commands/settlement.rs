@@ -32,7 +32,7 @@ pub enum Command {
     },
     /// Deploy the contract, and print its address
     Deploy {
-        /// The first term that it trusts [default: the current one]
+        /// The first term that it trusts [default: the last that began half an hour ago]
         #[arg(long, value_name = "N")]
         term: Option<u64>,
         /// That term's ID, as the chain publishes it [default: take the gateway's word]
@@ -43,7 +43,7 @@ pub enum Command {
     },
     /// Relay every handover, and the root of each slot in which the gateway confirms a put, until stopped
     Relay {
-        /// Relay only what this payload needs and what that would shut out, have the contract verify it, and end
+        /// Relay only what this payload needs, have the contract verify it, and end
         commitment: Option<Commitment>,
         /// The contract's address
         #[arg(long, value_name = "ADDRESS")]
@@ -101,7 +101,10 @@ impl Ends {
 
 fn blame(error: RelayError) -> Failure {
     match error {
-        RelayError::NoContract(_) | RelayError::OtherTerm(..) => Failure::bad_input(error),
+        RelayError::NoContract(_)
+        | RelayError::OtherTerm(..)
+        | RelayError::Outdated(_)
+        | RelayError::TooYoung(..) => Failure::bad_input(error),
         _ => Failure::failed(error),
     }
 }
@@ -120,8 +123,9 @@ pub fn run(command: Command) -> Outcome {
         Command::Deploy { term, term_id, ends } => {
             let (wallet, gateway) = ends.connect()?;
             let patience = Duration::from_secs(ends.patience);
-            let term =
-                threads.block_on(first_term(&gateway, term, term_id, patience)).map_err(blame)?;
+            let term = threads
+                .block_on(first_term(&gateway, &wallet.ethereum, term, term_id, patience))
+                .map_err(blame)?;
             let deployed =
                 threads.block_on(deploy(&wallet, &term, patience, &report)).map_err(blame)?;
             let (number, id) = (term.number, Hex(term.id().0));

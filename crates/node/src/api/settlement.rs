@@ -87,12 +87,14 @@ async fn term(
         term: Decimal(term.number),
         id: Hex(term.id().0),
         previous: previous.map(Decimal),
+        unexpired: collector.unexpired_before(&term).map(Decimal).collect(),
+        young: collector.is_young(&term),
         first_slot: Decimal(term.first_slot),
         expiry_unix_s: Decimal(term.expiry),
         encoding: Data(term.to_bytes()),
         handover: handover.map(|certificate| Data(certificate.to_bytes())),
         slots_with_puts: slots.into_iter().map(Decimal).collect(),
-        incomplete: Some(!is_complete),
+        incomplete: !is_complete,
     }))
 }
 
@@ -117,6 +119,8 @@ async fn root(
 struct ProofQuery {
     slot: Option<u64>,
     offset: Option<u64>,
+    /// The root that the caller's contract has for `slot`.
+    root: Option<Hex<32>>,
 }
 
 async fn proof(
@@ -129,12 +133,14 @@ async fn proof(
 ) -> Result<Json<ServedProof>, Problem> {
     let commitment: Commitment =
         path.map_err(Problem::bad_request)?.parse().map_err(Problem::bad_request)?;
-    let Query(ProofQuery { slot, offset }) = query.map_err(Problem::bad_request)?;
+    let Query(ProofQuery { slot, offset, root }) = query.map_err(Problem::bad_request)?;
     let _call = admit_get(&gateway, &limits, party)?;
     let mut slots = collector.slots_of(&commitment).await.map_err(refuse)?;
-    let mut proof = match slot {
-        Some(slot) => collector.prove_in(slot, &commitment).await,
-        None => collector.prove(&commitment, &slots).await,
+    let mut proof = match (slot, root) {
+        (Some(slot), Some(Hex(root))) => collector.prove_against(slot, root, &commitment).await,
+        (Some(slot), None) => collector.prove_in(slot, &commitment).await,
+        (None, None) => collector.prove(&commitment, &slots).await,
+        (None, Some(_)) => return Err(Problem::bad_request("`root` needs `slot`")),
     };
     // After a failure of the archive, an older slot may yet be proven.
     if slot.is_none()

@@ -10,7 +10,6 @@ use larkspur_settlement::{Certificate, Refusal, Subject, abi};
 use larkspur_text::json::Data;
 use tokio::time::Instant;
 
-use super::lasting::Lasting;
 use super::{Concern, POLL_EVERY, Relay};
 use crate::ethereum::EthereumError;
 use crate::outbox::Mined;
@@ -24,9 +23,6 @@ const RIVAL_WITHIN: Duration = Duration::from_secs(30);
 const PAUSE_MAX: Duration = Duration::from_secs(20);
 /// The same if the gateway says that it will never have it. Its operator may yet restore a backup.
 const LONG_PAUSE_MAX: Duration = Duration::from_mins(20);
-/// How long the contract may refuse a root before it is given up. A gateway may find a better
-/// certificate for a slot of its last hour.
-const REFUSED_FOR_MAX: Duration = Duration::from_hours(1);
 /// How long a certificate may be "not yet" there before that is worth a warning.
 const QUIET_FOR: Duration = Duration::from_mins(2);
 
@@ -35,19 +31,22 @@ const QUIET_FOR: Duration = Duration::from_mins(2);
 pub(super) struct Attempts {
     /// When it was first left to another relay.
     deferred_at: Option<Instant>,
-    /// The first and the last of its failures in a row.
-    pub failed_at: Option<(Instant, Instant)>,
-    /// For how much of that time the contract has refused it.
-    refused: Lasting,
-    /// Whether the gateway has last said that it will never have its certificate, or has long given one that is refused.
-    pub is_gone: bool,
+    /// The first of its failures in a row.
+    failed_at: Option<Instant>,
     pub due_at: Option<Instant>,
+}
+
+impl Attempts {
+    /// Whether it has failed for so long that more than a passing fault must be the cause.
+    pub fn is_stuck(&self) -> bool {
+        self.failed_at.is_some_and(|first| first.elapsed() >= PAUSE_MAX)
+    }
 }
 
 /// What is to be done about an item.
 pub(super) enum Step {
-    /// Nothing, since the contract has it as of the block with this number.
-    Done(u64),
+    /// Nothing, since the contract has it.
+    Done,
     /// It is left to another relay for now.
     Defer,
     Send(Call),
@@ -67,15 +66,18 @@ impl Relay<'_> {
         self.attempts.get(&item).copied().unwrap_or_default()
     }
 
-    /// The step for an `item` that the contract lacks, and must get by the Unix second `deadline`.
-    /// Its transaction takes effect only if the contract has the roots of the slots that it comes `after`.
-    pub(super) async fn plan(
-        &self,
-        item: Item,
-        certificate: &Certificate,
-        after: &[u64],
-        deadline: u64,
-    ) -> Result<Step> {
+    /// Whether `item` is neither waiting for a block, nor for its next try.
+    pub(super) fn is_due(&self, item: Item) -> bool {
+        !self.outbox.is_waiting(item) && self.attempts_at(item).due_at <= Some(Instant::now())
+    }
+
+    /// The step for an `item` that the contract lacks.
+    pub(super) async fn plan(&self, item: Item, certificate: &Certificate) -> Result<Step> {
+        let deadline = match certificate.subject {
+            Subject::Root { .. } => certificate.term.expiry,
+            // The successor must hand over in its turn.
+            Subject::Handover(next) => certificate.term.expiry.min(next.expiry),
+        };
         let waited = self.attempts_at(item).deferred_at.map_or(Duration::ZERO, |at| at.elapsed());
         if self.goal.is_none() && waited < self.time_until(deadline) / 3 {
             let is_pending = || self.contract.is_pending(item);
@@ -83,11 +85,7 @@ impl Relay<'_> {
                 return Ok(Step::Defer);
             }
         }
-        let (to, data) = match after {
-            [] => (Some(self.contract.address), abi::submit(certificate)),
-            _ => (None, abi::submit_after(self.contract.address.0, after, certificate)),
-        };
-        match self.wallet.prepare(to, data).await {
+        match self.wallet.prepare(Some(self.contract.address), abi::submit(certificate)).await {
             Ok(call) => Ok(Step::Send(call)),
             Err(EthereumError::Refused { data, .. })
                 if let Some(refusal) = abi::parse_refusal(&data) =>
@@ -102,18 +100,23 @@ impl Relay<'_> {
         }
     }
 
-    /// Takes a step, and tells whether the account could send another transaction.
-    pub(super) async fn take(&mut self, view: &View, item: Item, step: Result<Step>) -> bool {
+    /// Takes a step for an item whose term has this `expiry`, and tells whether the account could send
+    /// another transaction.
+    pub(super) async fn take(
+        &mut self,
+        view: &View,
+        item: Item,
+        step: Result<Step>,
+        expiry: u64,
+    ) -> bool {
         let (now, before) = (Instant::now(), self.attempts_at(item));
         let mut after = Attempts { deferred_at: before.deferred_at, ..Attempts::default() };
-        let first_failure = before.failed_at.map_or(now, |(first, _)| first);
-        let pause = (now - first_failure) / 4;
         let mut can_send = true;
         if step.is_ok() {
             self.forget(item);
         }
         match step {
-            Ok(Step::Done(_)) => return true,
+            Ok(Step::Done) => return true,
             Ok(Step::Defer) => {
                 after.deferred_at.get_or_insert(now);
                 after.due_at = Some(now + 2 * POLL_EVERY);
@@ -125,18 +128,17 @@ impl Relay<'_> {
                 after.due_at = (!can_send).then_some(now);
             }
             Err(error) => {
-                after.failed_at = Some((first_failure, now));
-                after.refused = before.refused;
-                after.is_gone = match error {
-                    RelayError::Gateway(Unserved::Never(_)) => true,
-                    RelayError::Refused(Item::Root(_), _) => after.refused.see() >= REFUSED_FOR_MAX,
-                    _ => false,
-                };
-                after.due_at =
-                    Some(now + pause.min(if after.is_gone { LONG_PAUSE_MAX } else { PAUSE_MAX }));
-                match error {
-                    RelayError::Gateway(Unserved::NotYet(_)) if now - first_failure < QUIET_FOR => {
+                let failing_for = now - *after.failed_at.insert(before.failed_at.unwrap_or(now));
+                let pause_max = match error {
+                    // The tries come closer towards the expiry, so that a late repair is not missed.
+                    RelayError::Gateway(Unserved::Never(_)) => {
+                        (self.time_until(expiry) / 4).clamp(PAUSE_MAX, LONG_PAUSE_MAX)
                     }
+                    _ => PAUSE_MAX,
+                };
+                after.due_at = Some(now + pause_max.min(failing_for / 4));
+                match error {
+                    RelayError::Gateway(Unserved::NotYet(_)) if failing_for < QUIET_FOR => {}
                     RelayError::Refused(..) => self.warn(Concern::Item(item), error.to_string()),
                     _ => self.warn(Concern::Item(item), format!("cannot relay {item}: {error}")),
                 }

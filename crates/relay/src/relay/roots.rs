@@ -1,249 +1,153 @@
 //! The roots that the contract should have, and the order in which they are sent.
 //!
-//! The contract takes the roots of its newest term, and the *older* roots, which are those of the
-//! term before. A slot's number says which it is, whichever term the gateway lists it under.
+//! A root is wanted from when the gateway lists its slot, until a final block is past its term's expiry.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use larkspur_settlement::{TermId, keccak};
+use larkspur_settlement::keccak;
 use tokio::time::Instant;
 
 use super::attempts::{Step, certificate_of};
-use super::lasting::Lasting;
-use super::{Concern, Relay};
+use super::{Concern, POLL_EVERY, Relay};
 use crate::outbox::AT_ONCE;
-use crate::report::{Event, Item, RelayError, Result, Unserved};
+use crate::report::{Event, Item, Result, Unserved};
 use crate::served::{ServedRoot, ServedTerm, get};
 use crate::view::View;
 
 /// How many roots may wait for a block. That is eight times what the shortest slots make in one,
 /// and about 12 million gas.
 const WAITING_MAX: usize = 48;
-/// How long a round goes on looking at roots. After a restart there are two terms of them.
+/// How long a round goes on looking at roots. After a restart there are those of every unexpired term.
 const LOOK_FOR: Duration = Duration::from_secs(6);
 /// How many of the latest roots go before a backlog, since somebody may be waiting for them.
 const LATEST: usize = 4;
-/// How many older roots go before any other. If a reorganisation has undone them, an earlier run's
-/// handover may be waiting just behind their nonces.
-const OLDER_FIRST: usize = WAITING_MAX / 2;
-/// How many older roots are then looked at for each of the newest term, which have more time.
-const OLDER_FOR_EACH_NEWER: usize = 4;
-/// How many numbers are tried for the previous term, if the gateway does not name it.
-const SEARCHED_TERMS_MAX: u64 = 16;
-/// How long that search may find nothing before the gateway is taken to lack the term. Its operator
-/// has that long to upgrade it, in case the term lies further back.
-const UNNAMED_FOR_MAX: Duration = Duration::from_hours(1);
 
-/// When a root was first seen in the contract.
-#[derive(Clone, Copy)]
-pub(super) struct Taken {
-    pub block: u64,
-    pub at: Instant,
-}
-
-/// The part of a term that says which roots it can bring.
-#[derive(Clone, Copy)]
-struct Span {
-    id: TermId,
-    first_slot: u64,
+#[derive(Default)]
+struct Wanted {
+    /// The Unix second from which the contract no longer takes it.
     expiry: u64,
+    /// The number of the block at which it was first seen in the contract.
+    seen_at: Option<u64>,
 }
 
 #[derive(Default)]
 pub(super) struct Roots {
-    slots: BTreeMap<u64, Option<Taken>>,
-    /// The contract's previous term, as the gateway last served it.
-    previous: Option<Span>,
-    /// A term's number, and how long the gateway has shown no term before it.
-    unnamed: (u64, Lasting),
-    /// A slot, and the number of a block after which the contract takes no root before that slot.
-    closed: Option<(u64, u64)>,
+    slots: BTreeMap<u64, Wanted>,
+    /// When the puts of each term before the contract's newest are next listed.
+    list_at: BTreeMap<u64, Instant>,
 }
 
 impl Roots {
-    /// Wants those roots again that were seen after the block `shared`, and gives their slots.
-    pub fn undo_after(&mut self, shared: Option<u64>) -> Vec<u64> {
-        self.closed.take_if(|(_, block)| Some(*block) > shared);
-        let undo = |(slot, taken): (&u64, &mut Option<Taken>)| {
-            taken.take_if(|taken| Some(taken.block) > shared).map(|_| *slot)
-        };
-        self.slots.iter_mut().filter_map(undo).collect()
-    }
-
-    /// The older roots, which the next handover shuts out.
-    pub fn older(&self, view: &View) -> impl Iterator<Item = (u64, Option<Taken>)> {
-        let slots = self.slots.range(self.first_open_slot(view)..view.newest.first_slot);
-        slots.map(|(slot, taken)| (*slot, *taken))
-    }
-
-    /// The first slot whose root the contract may still take.
-    pub fn first_open_slot(&self, view: &View) -> u64 {
-        let Some(id) = view.previous else { return view.newest.first_slot };
-        match self.previous.filter(|span| span.id == id) {
-            Some(span) if span.expiry <= view.block.timestamp.0 => view.newest.first_slot,
-            Some(span) => span.first_slot.min(view.newest.first_slot),
-            None => 0,
+    /// Wants those roots again that were seen after the block `shared`.
+    pub fn undo_after(&mut self, shared: Option<u64>) {
+        for wanted in self.slots.values_mut() {
+            wanted.seen_at.take_if(|block| Some(*block) > shared);
         }
     }
 
-    /// The expiry of the contract's previous term, if the gateway has served that.
-    pub fn previous_expiry(&self, view: &View) -> Option<u64> {
-        self.previous.filter(|span| Some(span.id) == view.previous).map(|span| span.expiry)
+    /// Wants the root of `slot` until `expiry`. A gateway that hears late of a term first lists that
+    /// term's slots under the one before, so the later expiry counts.
+    pub fn want(&mut self, slot: u64, expiry: u64) {
+        let wanted = self.slots.entry(slot).or_default();
+        wanted.expiry = wanted.expiry.max(expiry);
     }
 
-    fn want(&mut self, slots: impl IntoIterator<Item = u64>) {
-        for slot in slots {
-            self.slots.entry(slot).or_default();
+    fn want_puts_of(&mut self, term: &ServedTerm, view: &View) {
+        let (slots, expiry) = (term.slots_with_puts.iter(), term.expiry_unix_s.0);
+        for slot in slots.filter(|_| view.block.timestamp.0 < expiry) {
+            self.want(slot.0, expiry);
         }
     }
 }
 
 impl Relay<'_> {
-    /// Adds the slots with puts of the contract's two terms, and tells whether all older ones are known.
-    pub(super) async fn list_roots(&mut self, view: &View, newest: Option<&ServedTerm>) -> bool {
-        self.roots.want(self.goal.map(|(slot, _)| slot));
-        let Some(newest) = newest else { return false };
-        if self.goal.is_none() {
-            self.roots.want(newest.slots_with_puts.iter().map(|slot| slot.0));
-        }
-        if self.roots.first_open_slot(view) == view.newest.first_slot {
-            self.troubles.remove(&Concern::PreviousTerm);
-            return true;
-        }
-        let is_complete = |term: &ServedTerm| term.incomplete != Some(true);
-        let Some(id) = view.previous else { return is_complete(newest) };
-        let served = self.term_before(newest, id).await;
-        let Some(served) = self.note(Concern::PreviousTerm, served) else { return false };
-        let Some(served) = served else { return is_complete(newest) };
-        // Otherwise the gateway has missed that term, and has none of its certificates.
-        if served.id.0 == id.0 {
-            let (first_slot, expiry) = (served.first_slot.0, served.expiry_unix_s.0);
-            self.roots.previous = Some(Span { id, first_slot, expiry });
-            if self.wants_handover(view) && view.block.timestamp.0 < expiry {
-                self.roots.want(served.slots_with_puts.iter().map(|slot| slot.0));
-            }
-        }
-        is_complete(&served) && is_complete(newest)
-    }
-
-    /// The gateway's term before `newest`, if it has one. The contract knows that term by its `id` alone.
-    async fn term_before(&mut self, newest: &ServedTerm, id: TermId) -> Result<Option<ServedTerm>> {
-        let term = |number: u64| get::<ServedTerm>(self.source, format!("terms/{number}"));
-        if let Some(number) = newest.previous {
-            return term(number.0).await.map(Some);
-        } else if newest.incomplete.is_some() {
-            return Ok(None);
-        }
-        let first = newest.term.0.saturating_sub(SEARCHED_TERMS_MAX);
-        for number in (first..newest.term.0).rev() {
-            match term(number).await {
-                Ok(served) if served.id.0 == id.0 => return Ok(Some(served)),
-                Ok(_) | Err(RelayError::Gateway(Unserved::NotYet(_) | Unserved::Never(_))) => {}
-                Err(error) => return Err(error),
-            }
-        }
-        let why = "the gateway does not name the contract's previous term; upgrade it";
-        if self.roots.unnamed.0 != newest.term.0 {
-            self.roots.unnamed = (newest.term.0, Lasting::default());
-        }
-        if first == 0 || self.roots.unnamed.1.see() >= UNNAMED_FOR_MAX {
-            Ok(None)
-        } else {
-            Err(Unserved::Failed(why.into()).into())
+    /// Adds the slots with puts of the contract's `newest` term, and of some from its `first_term` on.
+    ///
+    /// A put can turn up in any of those, as after a repair of the archive. The term that is N before the
+    /// newest is listed in every Nth round, so even a thousand take only eight calls a round.
+    pub(super) async fn list_roots(&mut self, view: &View, first_term: u64, newest: ServedTerm) {
+        self.roots.want_puts_of(&newest, view);
+        let open = newest.unexpired.iter().rev().map(|number| number.0);
+        let open = Vec::from_iter(open.filter(|number| *number >= first_term));
+        self.roots.list_at.retain(|number, _| open.contains(number));
+        self.troubles.retain(
+            |concern, _| !matches!(concern, Concern::EarlierTerm(number) if !open.contains(number)),
+        );
+        let list_at = |number: &u64| self.roots.list_at.get(number).copied();
+        let mut due = Vec::from_iter((0..).zip(open));
+        due.retain(|(_, number)| list_at(number) <= Some(Instant::now()));
+        due.sort_by_key(|(_, number)| list_at(number));
+        due.truncate(AT_ONCE);
+        let lists = due.iter().map(|(_, number)| get(self.source, format!("terms/{number}")));
+        for (&(age, number), served) in due.iter().zip(join_all(lists).await) {
+            let served: Option<ServedTerm> = self.note(Concern::EarlierTerm(number), served);
+            let rounds = if served.as_ref().is_some_and(|term| !term.incomplete) { age } else { 0 };
+            self.roots.list_at.insert(number, Instant::now() + POLL_EVERY * rounds);
+            served.inspect(|term| self.roots.want_puts_of(term, view));
         }
     }
 
     /// Looks at the roots that are due, and sends those that the contract lacks.
-    pub(super) async fn send_roots(&mut self, view: &View, is_last_call: bool) {
-        let (began, mut due) = (Instant::now(), self.due_roots(view, is_last_call).into_iter());
+    pub(super) async fn send_roots(&mut self, view: &View) {
+        let (began, mut due) = (Instant::now(), self.due_roots(view).into_iter());
         while began.elapsed() < LOOK_FOR {
             let room = WAITING_MAX.saturating_sub(self.outbox.waiting().count());
-            let slots = Vec::from_iter(due.by_ref().take(room.min(AT_ONCE)));
-            if slots.is_empty() {
+            let roots = Vec::from_iter(due.by_ref().take(room.min(AT_ONCE)));
+            if roots.is_empty() {
                 return;
             }
-            let steps = join_all(slots.iter().map(|&slot| self.look_at(view, slot))).await;
-            for (slot, step) in slots.into_iter().zip(steps) {
-                if let Ok(Step::Done(block)) = step {
-                    let taken = Taken { block, at: Instant::now() };
-                    self.roots.slots.insert(slot, Some(taken));
-                }
-                if !self.take(view, Item::Root(slot), step).await {
+            let steps = join_all(roots.iter().map(|&(slot, _)| self.look_at(view, slot))).await;
+            for ((slot, expiry), step) in roots.into_iter().zip(steps) {
+                let seen_at = matches!(step, Ok(Step::Done)).then_some(view.block.number.0);
+                self.roots.slots.insert(slot, Wanted { expiry, seen_at });
+                if !self.take(view, Item::Root(slot), step, expiry).await {
                     return;
                 }
             }
         }
     }
 
-    fn due_roots(&self, view: &View, is_last_call: bool) -> Vec<u64> {
-        let (now, account) = (Instant::now(), self.wallet.address());
-        let due_at = |slot: u64| self.attempts_at(Item::Root(slot)).due_at;
-        let open = self.roots.slots.range(self.roots.first_open_slot(view)..);
-        let wanted = open
-            .filter(|(slot, taken)| taken.is_none() && !self.outbox.is_waiting(Item::Root(**slot)));
-        let (mut older, mut newer): (Vec<_>, Vec<_>) =
-            wanted.map(|(slot, _)| *slot).partition(|slot| *slot < view.newest.first_slot);
+    /// The slots whose roots are due, with their expiries. The latest come first, then those that expire
+    /// soonest, and last those that keep failing, since each failure may take long.
+    fn due_roots(&self, view: &View) -> Vec<(u64, u64)> {
+        let due = self.roots.slots.iter().filter(|(slot, wanted)| {
+            wanted.seen_at.is_none()
+                && view.block.timestamp.0 < wanted.expiry
+                && self.is_due(Item::Root(**slot))
+        });
+        let mut due = Vec::from_iter(due.map(|(slot, wanted)| (*slot, wanted.expiry)));
         let latest = self.roots.slots.keys().nth_back(LATEST - 1).copied().unwrap_or(0);
-        // Each account has an order of its own, so that two relays share a backlog.
-        for slots in [&mut older, &mut newer] {
-            slots.sort_by_cached_key(|&slot| {
-                (slot < latest, due_at(slot), keccak(&[&account.0, &slot.to_be_bytes()]))
-            });
-        }
-        if is_last_call {
-            newer.retain(|&slot| due_at(slot) <= Some(now));
-            return [older, newer].concat();
-        }
-        let ranked = |slots: Vec<u64>, first: usize, step| {
-            let due = slots.into_iter().filter(move |&slot| due_at(slot) <= Some(now));
-            (first..).step_by(step).zip(due)
-        };
-        let mut all: Vec<(usize, u64)> =
-            ranked(older, 0, 1).chain(ranked(newer, OLDER_FIRST, OLDER_FOR_EACH_NEWER)).collect();
-        all.sort_unstable();
-        all.into_iter().map(|(_, slot)| slot).collect()
+        let account = self.wallet.address();
+        due.sort_by_cached_key(|&(slot, expiry)| {
+            let attempts = self.attempts_at(Item::Root(slot));
+            let urgency = if attempts.is_stuck() { u64::MAX } else { expiry };
+            // Each account has an order of its own, so that two relays share a backlog.
+            (slot < latest, urgency, attempts.due_at, keccak(&[&account.0, &slot.to_be_bytes()]))
+        });
+        due
     }
 
     async fn look_at(&self, view: &View, slot: u64) -> Result<Step> {
         if self.contract.has_root(slot, &view.block).await? {
-            // A handover waits for older roots to become final, and a new relay has not seen their age.
-            return Ok(match self.finalized {
-                Some(finalized)
-                    if slot < view.newest.first_slot
-                        && self.contract.has_root(slot, &finalized).await.unwrap_or(false) =>
-                {
-                    Step::Done(finalized.number.0)
-                }
-                _ => Step::Done(view.block.number.0),
-            });
+            return Ok(Step::Done);
         }
         let ServedRoot { certificate, .. } = get(self.source, format!("slots/{slot}")).await?;
         let certificate = certificate_of(Item::Root(slot), &certificate)?;
-        let mut deadline = certificate.term.expiry;
         if certificate.term.number > view.newest.number {
             return Err(Unserved::NotYet("the contract has not reached its term".into()).into());
-        } else if certificate.term.number < view.newest.number {
-            deadline = deadline.min(self.handover_deadline(view));
         }
-        self.plan(Item::Root(slot), &certificate, &[], deadline).await
+        self.plan(Item::Root(slot), &certificate).await
     }
 
-    /// Forgets the roots that the contract no longer takes as of a final block, and reports those that it lacks.
-    pub(super) async fn drop_closed_roots(&mut self, view: &View) {
-        let present = (self.roots.first_open_slot(view), view.block.number.0);
-        let (end, block) = *self.roots.closed.get_or_insert(present);
-        let Some(finalized) = self.finalized.filter(|finalized| finalized.number.0 >= block) else {
-            return;
-        };
-        self.roots.slots.retain(|slot, taken| *slot >= end || taken.is_none());
-        let unseen =
-            Vec::from_iter(self.roots.slots.range(..end).map(|(slot, _)| *slot).take(AT_ONCE));
-        if unseen.is_empty() {
-            self.roots.closed = None;
-            self.drop_holds_before(end);
-        }
+    /// Forgets the roots whose terms have expired as of a final block, and reports those that the contract lacks.
+    pub(super) async fn drop_expired_roots(&mut self) {
+        let Some(finalized) = self.finalized else { return };
+        let is_open = |wanted: &Wanted| finalized.timestamp.0 < wanted.expiry;
+        self.roots.slots.retain(|_, wanted| is_open(wanted) || wanted.seen_at.is_none());
+        let unseen = self.roots.slots.iter().filter(|(_, wanted)| !is_open(wanted));
+        let unseen = Vec::from_iter(unseen.map(|(slot, _)| *slot).take(AT_ONCE));
         let answers = join_all(unseen.iter().map(|&slot| self.contract.has_root(slot, &finalized)));
         for (&slot, has_root) in unseen.iter().zip(answers.await) {
             let Ok(has_root) = has_root else { continue };

@@ -1,4 +1,4 @@
-//! Relays what one payload needs, and the older roots that its handovers would shut out.
+//! Relays what one payload needs: the handovers up to its term, and its slot's root.
 
 use std::time::Duration;
 
@@ -24,9 +24,8 @@ struct Publication {
 enum Standing<'a> {
     /// The contract verifies this copy, for so much gas.
     Verified(&'a Publication, u64),
-    /// The contract can take this copy's root, now or after handovers. With it come the contract's
-    /// newest term, and how many older roots it has.
-    Open(&'a Publication, (u64, usize)),
+    /// The contract can take this copy's root, now or after handovers. With it comes the contract's newest term.
+    Open(&'a Publication, u64),
     Hopeless(RelayError),
 }
 
@@ -40,7 +39,7 @@ impl Relay<'_> {
     ) -> Result<(PayloadProof, u64)> {
         let (mut copies, mut lacking) = self.copies(commitment, patience).await?;
         self.started_at = Instant::now();
-        let (mut untroubled_at, mut reached) = (Instant::now(), (0, 0));
+        let (mut untroubled_at, mut reached) = (Instant::now(), 0);
         loop {
             match self.standing(&copies).await {
                 Ok(Standing::Verified(copy, gas)) => return Ok((copy.proof.clone(), gas)),
@@ -55,6 +54,7 @@ impl Relay<'_> {
                         (untroubled_at, reached) = (Instant::now(), progress);
                     }
                     self.goal = Some((copy.proof.slot(), copy.term.number));
+                    self.roots.want(copy.proof.slot(), copy.term.expiry);
                     self.step().await?;
                 }
                 Err(error)
@@ -65,7 +65,7 @@ impl Relay<'_> {
                 }
                 Err(error) => self.warn(Concern::Ethereum, error.to_string()),
             }
-            // An older root matters only for as long as it holds a handover up, which is a trouble too.
+            // The root of a copy that has been given up no longer matters.
             let is_aside = |concern: &Concern| matches!(concern, Concern::Item(Item::Root(slot)) if self.goal.is_some_and(|goal| goal.0 != *slot));
             match self.troubles.iter().find(|(concern, _)| !is_aside(concern)) {
                 Some((_, trouble)) if untroubled_at.elapsed() >= patience => {
@@ -141,8 +141,7 @@ impl Relay<'_> {
                 open = open.or(Some(copy));
             }
         }
-        let older = self.roots.older(&view).filter(|(_, taken)| taken.is_some());
-        let progress = (view.newest.number, older.count());
-        Ok(open.map_or(Standing::Hopeless(why_not), |copy| Standing::Open(copy, progress)))
+        Ok(open
+            .map_or(Standing::Hopeless(why_not), |copy| Standing::Open(copy, view.newest.number)))
     }
 }

@@ -3,9 +3,7 @@
 use std::collections::BTreeMap;
 
 use alloy_rlp::{Decodable, Header};
-use larkspur_settlement::{Certificate, Checker, Hash, Refusal, Term, TermId, keccak};
-
-use crate::world::CONTRACT;
+use larkspur_settlement::{Certificate, Checker, Hash, Refusal, Term, keccak};
 
 pub const GWEI: u64 = 1_000_000_000;
 /// How many transactions fit in a block.
@@ -30,23 +28,9 @@ impl Transaction {
     }
 }
 
-/// The slots and the certificate in `data`, if it runs `Handover.sol`.
-fn conditional(data: &[u8]) -> Option<(&[u8], &[u8])> {
-    let code_bytes = include_str!("../../../settlement/src/Handover.hex").trim_end().len() / 2;
-    let arguments = data.get(code_bytes..)?.strip_prefix(&[0; 12])?.strip_prefix(&CONTRACT.0)?;
-    let number = |at: usize| usize::from_be_bytes(*arguments[at..][..32].last_chunk().unwrap());
-    // An offset counts from the start of the address.
-    let bytes = |head: usize| &arguments[number(head)..][..number(number(head) - 32)];
-    Some((bytes(0), bytes(32)))
-}
-
 /// The certificate that a transaction with this `data` submits.
 pub fn submitted(data: &[u8]) -> Option<Certificate> {
-    let bytes = match conditional(data) {
-        Some((_, certificate)) => certificate,
-        None => larkspur_settlement::abi::parse_bytes(&data[4..]).ok()?,
-    };
-    Certificate::from_bytes(bytes).ok()
+    Certificate::from_bytes(larkspur_settlement::abi::parse_bytes(&data[4..]).ok()?).ok()
 }
 
 #[derive(Clone, Default)]
@@ -56,30 +40,26 @@ pub struct Block {
     pub parent: Hash,
     pub time: u64,
     pub contract: Option<Checker>,
-    pub previous_term: TermId,
+    /// The number of the contract's first term, unless it is one that does not tell.
+    pub first_term: Option<u64>,
     pub counts: [u64; 3],
     /// Each transaction, and whether it succeeded.
     pub transactions: Vec<(Transaction, bool)>,
 }
 
 impl Block {
+    pub fn deploy(&mut self, first: Term) {
+        (self.contract, self.first_term) = (Some(Checker::new(first)), Some(first.number));
+    }
+
     pub fn execute(&mut self, data: &[u8]) -> Result<(), Refusal> {
         let Some(certificate) = submitted(data) else {
             // A deployment ends with a term, padded to whole words.
-            self.contract = Some(Checker::new(Term::from_bytes(&data[data.len() - 224..][..202])?));
+            self.deploy(Term::from_bytes(&data[data.len() - 224..][..202])?);
             return Ok(());
         };
         let contract = self.contract.as_mut().ok_or(Refusal::Malformed)?;
-        let slots = conditional(data).unwrap_or_default().0.as_chunks().0;
-        if slots.iter().any(|slot| contract.receipt(u64::from_be_bytes(*slot)).is_none()) {
-            return Err(Refusal::WrongRoot);
-        }
-        let before = contract.newest_term().id();
-        contract.submit(&certificate.to_bytes(), self.time, self.parent)?;
-        if contract.newest_term().id() != before {
-            self.previous_term = before;
-        }
-        Ok(())
+        contract.submit(&certificate.to_bytes(), self.time, self.parent)
     }
 }
 
@@ -95,8 +75,8 @@ pub struct Chain {
 }
 
 impl Chain {
-    /// A chain whose first block lacks the contract, and whose second has it if there is a `first` term.
-    pub fn new(time: u64, first: Option<Term>) -> Self {
+    /// A chain whose first block lacks the contract, and whose second has it with the term `first`.
+    pub fn new(time: u64, first: Term) -> Self {
         let blocks = vec![Block { time, hash: [1; 32], ..Block::default() }];
         let mut chain = Self {
             blocks,
@@ -107,7 +87,7 @@ impl Chain {
             made: 0,
         };
         chain.mine(time);
-        chain.blocks[1].contract = first.map(Checker::new);
+        chain.blocks[1].deploy(first);
         chain
     }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use larkspur_relay::{Deployed, Event, Relay, RelayError, deploy};
+use larkspur_relay::{Deployed, Event, Relay, RelayError, deploy, first_term};
 use larkspur_rollup::commitment::Commitment;
 use tokio::task::spawn_local;
 
@@ -23,6 +23,56 @@ async fn settled(world: World) -> Result<u64, RelayError> {
     let (proof, _) =
         Relay::new(&wallet, &world, CONTRACT, &drop).settle(&commitment, PATIENCE).await?;
     Ok(proof.slot())
+}
+
+/// The number of the term that a contract would begin with, if the operator names this `number`.
+async fn chosen(world: &World, number: Option<u64>) -> Result<u64, RelayError> {
+    Ok(first_term(world, &world.wallet(0).ethereum, number, None, PATIENCE).await?.number)
+}
+
+#[test]
+fn a_new_contract_takes_every_slot_that_a_put_can_be_repeated_from() {
+    play(DAY_S, async |world| {
+        for term in [1, 3, 4] {
+            world.put();
+            world.begin_term(term, DAY_S);
+        }
+        let terms = world.state().gateway.terms.clone();
+        for (term, later) in terms.iter().zip(&terms[1..]) {
+            world.state().gateway.first_repeated = later.first_slot - 1;
+            assert_eq!(chosen(&world, None).await.unwrap(), term.number);
+            assert_eq!(chosen(&world, Some(term.number)).await.unwrap(), term.number);
+            let refused = chosen(&world, Some(later.number)).await;
+            assert!(matches!(refused, Err(RelayError::TooYoung(_, older)) if older == term.number));
+        }
+    });
+}
+
+#[test]
+fn a_new_contract_begins_with_no_term_that_would_halt_it() {
+    play(600, async |world| {
+        world.begin_term(1, DAY_S);
+        assert_eq!(chosen(&world, None).await.unwrap(), 1, "term 0 is about to expire");
+        world.begin_term(2, DAY_S);
+        world.state().gateway.halted.insert(1);
+        assert!(matches!(chosen(&world, None).await, Err(RelayError::Gateway(_))));
+        world.state().gateway.first_repeated = u64::MAX;
+        assert_eq!(chosen(&world, None).await.unwrap(), 2);
+    });
+}
+
+#[test]
+fn a_contract_of_two_terms_is_sent_nothing_and_still_verifies() {
+    play(DAY_S, async |world| {
+        let slot = world.put();
+        assert_eq!(settled(world.clone()).await.unwrap(), slot);
+        world.state().chain.blocks.iter_mut().for_each(|block| block.first_term = None);
+        world.begin_term(1, DAY_S);
+        assert!(matches!(world.start_relay(0).await, Ok(RelayError::Outdated(_))));
+        assert_eq!(settled(world.clone()).await.unwrap(), slot);
+        let chain = &world.state().chain;
+        assert_eq!((chain.outcomes(), chain.pool.len()), ((1, 0), 0));
+    });
 }
 
 #[test]
@@ -55,7 +105,7 @@ fn a_deployment_outlasts_an_outage_or_else_names_its_address() {
 }
 
 #[test]
-fn settling_one_payload_shuts_out_no_other_and_sends_no_more() {
+fn settling_one_payload_sends_no_other_root_and_shuts_out_none() {
     play(DAY_S, async |world| {
         let mut slots = vec![world.put()];
         for term in 1..3 {
@@ -64,7 +114,9 @@ fn settling_one_payload_shuts_out_no_other_and_sends_no_more() {
         }
         world.state().gateway.first_proven = Some(slots[2]);
         assert_eq!(settled(world.clone()).await.unwrap(), slots[2]);
-        assert_eq!(world.unsettled(), [slots[1]]);
+        assert_eq!(world.unsettled(), slots[..2]);
+        world.start_relay(0);
+        world.expect_settled_within(2 * BLOCK_S).await;
     });
 }
 
@@ -97,7 +149,7 @@ fn a_payload_is_settled_in_the_slot_that_the_contract_can_take() {
         world.put();
         world.begin_term(1, DAY_S);
         let first = world.state().gateway.terms[1];
-        world.state().chain.blocks[1].contract = Some(larkspur_settlement::Checker::new(first));
+        world.state().chain.blocks[1].deploy(first);
         assert!(matches!(settled(world.clone()).await, Err(RelayError::Refused(..))));
         let again = world.put();
         world.state().gateway.uncertified.insert(again);

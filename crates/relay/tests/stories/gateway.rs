@@ -32,8 +32,10 @@ pub struct Gateway {
     pub damaged: BTreeSet<String>,
     /// The first slot in which it proves the payload, unless that is the first with a put.
     pub first_proven: Option<u64>,
-    /// Whether it serves terms without `previous` and `incomplete`.
-    pub omits_previous: bool,
+    /// The first slot in which a repeated put can still be confirmed.
+    pub first_repeated: u64,
+    /// The terms whose signers have not handed over.
+    pub halted: BTreeSet<u64>,
     pub is_down: bool,
 }
 
@@ -81,7 +83,7 @@ impl Gateway {
         *self.terms.iter().rfind(|term| term.first_slot <= slot).unwrap()
     }
 
-    fn serve(&self, path: &str) -> Result<Value, Unserved> {
+    fn serve(&self, path: &str, now: u64) -> Result<Value, Unserved> {
         let (path, query) = path.split_once('?').unwrap_or((path, ""));
         if self.is_down || self.damaged.contains(path) {
             return Err(Unserved::Failed("not now".into()));
@@ -94,7 +96,7 @@ impl Gateway {
                 let at = self
                     .terms
                     .iter()
-                    .position(|term| term.number.to_string() == number)
+                    .rposition(|term| number == "current" || term.number.to_string() == number)
                     .ok_or_else(not_yet)?;
                 let term = self.terms[at];
                 let is_listed = |slot: &u64| {
@@ -103,16 +105,20 @@ impl Gateway {
                 json!(ServedTerm {
                     term: Decimal(term.number),
                     id: Hex(term.id().0),
-                    previous: self.terms[..at]
-                        .last()
-                        .filter(|_| !self.omits_previous)
-                        .map(|previous| Decimal(previous.number)),
+                    previous: self.terms[..at].last().map(|previous| Decimal(previous.number)),
+                    unexpired: self.terms[..at]
+                        .iter()
+                        .filter(|term| now < term.expiry)
+                        .map(|term| Decimal(term.number))
+                        .collect(),
+                    young: self.first_repeated < term.first_slot,
                     first_slot: Decimal(term.first_slot),
                     expiry_unix_s: Decimal(term.expiry),
                     encoding: Data(term.to_bytes()),
                     handover: self
                         .terms
                         .get(at + 1)
+                        .filter(|_| !self.halted.contains(&term.number))
                         .map(|next| certificate(term, Subject::Handover(*next))),
                     slots_with_puts: self
                         .puts
@@ -121,7 +127,7 @@ impl Gateway {
                         .filter(is_listed)
                         .map(Decimal)
                         .collect(),
-                    incomplete: (!self.omits_previous).then_some(false),
+                    incomplete: false,
                 })
             }
             ("slots", slot) if self.missed.contains(&slot.parse().unwrap()) => {
@@ -162,7 +168,8 @@ impl Source for World {
     fn get(&self, path: String) -> BoxFuture<'_, Result<Vec<u8>, Unserved>> {
         Box::pin(async move {
             sleep(Duration::from_millis(50)).await;
-            Ok(self.state().gateway.serve(&path)?.to_string().into_bytes())
+            let state = self.state();
+            Ok(state.gateway.serve(&path, state.now())?.to_string().into_bytes())
         })
     }
 }

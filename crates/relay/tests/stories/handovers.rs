@@ -1,4 +1,4 @@
-//! What a handover waits for, and what it does not.
+//! A handover waits for no root, and shuts none out.
 
 use larkspur_relay::{Event, Item};
 
@@ -23,7 +23,7 @@ fn a_damaged_root_holds_up_no_other_root_nor_its_terms_handover() {
 }
 
 #[test]
-fn a_handover_goes_well_before_the_expiry_whatever_fails() {
+fn a_handover_goes_at_once_whatever_fails() {
     for path in ["terms/0", "slots/1"] {
         play(DAY_S, async |world| {
             world.put();
@@ -34,34 +34,31 @@ fn a_handover_goes_well_before_the_expiry_whatever_fails() {
             world.state().gateway.damaged.insert(path.into());
             world.put();
             world.begin_term(2, DAY_S);
-            pass(300).await;
-            assert_eq!((world.term(), world.unsettled()), (1, vec![1]));
-            world.expect_within(150, "the handover is in", || world.term() == 2).await;
+            world.expect_within(2 * BLOCK_S, "the handover is in", || world.term() == 2).await;
+            assert_eq!(world.unsettled(), [1]);
         });
     }
 }
 
 #[test]
 fn a_root_that_leaves_custody_uncertified_is_reported_lost_once_that_is_final() {
-    play(DAY_S, async |world| {
+    play(4000, async |world| {
         let slot = world.put_many(3)[1];
         world.state().gateway.uncertified.insert(slot);
         world.begin_term(1, DAY_S);
         world.begin_term(2, DAY_S);
         world.start_relay(0);
         pass(3600).await;
-        assert_eq!(world.term(), 1);
         world.state().gateway.missed.insert(slot);
-        world.expect_within(90, "the handover is in", || world.term() == 2).await;
-        pass(60 * BLOCK_S).await;
+        pass(400 + 60 * BLOCK_S).await;
         assert_eq!(lost(&world), []);
-        pass(80 * BLOCK_S).await;
+        pass(10 * BLOCK_S).await;
         assert_eq!(lost(&world), [Event::Lost(Item::Root(slot))]);
     });
 }
 
 #[test]
-fn handovers_wait_for_the_roots_of_signers_who_return() {
+fn the_roots_of_signers_who_return_follow_the_handovers() {
     play(3600, async |world| {
         let mut slots = world.put_many(7);
         for term in 1..4 {
@@ -91,25 +88,48 @@ fn a_late_root_of_the_term_before_a_void_one_is_sent() {
 }
 
 #[test]
-fn older_roots_are_found_at_a_gateway_that_names_no_previous_term() {
-    for (term, is_in_reach) in [(1, true), (4, true), (40, false)] {
-        play(DAY_S, async |world| {
-            world.state().gateway.omits_previous = true;
-            world.begin_term(term, DAY_S);
-            let relay = world.start_relay(0);
-            world.expect_settled_within(2 * BLOCK_S).await;
-            relay.abort();
-            world.state().gateway.puts.insert(1);
-            world.begin_term(term + 1, DAY_S);
-            world.start_relay(1);
-            if !is_in_reach {
-                pass(600).await;
-                assert_eq!(world.term(), term);
-                world.state().gateway.omits_previous = false;
-            }
-            world.expect_settled_within(4 * BLOCK_S).await;
-        });
-    }
+fn a_new_relay_finds_the_puts_of_every_unexpired_term() {
+    play(DAY_S, async |world| {
+        let relay = world.start_relay(0);
+        // The odd terms expire long before the even ones that precede them.
+        for term in 1..=60 {
+            world.begin_term(term, if term % 2 == 0 { DAY_S } else { 1000 });
+        }
+        world.expect_settled_within(61 * BLOCK_S).await;
+        relay.abort();
+        pass(1000).await;
+        let terms = world.state().gateway.terms.clone();
+        world.state().gateway.puts.extend(terms[2..].iter().step_by(2).map(|term| term.first_slot));
+        world.start_relay(1);
+        world.expect_settled_within(3 * BLOCK_S).await;
+        world.state().gateway.puts.insert(terms[0].first_slot);
+        world.expect_settled_within(8 * BLOCK_S).await;
+    });
+}
+
+#[test]
+fn roots_are_sent_though_a_later_term_has_expired() {
+    play(DAY_S, async |world| {
+        let slot = world.put();
+        world.state().gateway.uncertified.insert(slot);
+        world.begin_term(1, 100);
+        world.start_relay(0);
+        pass(200).await;
+        world.state().gateway.uncertified.clear();
+        world.expect_settled_within(4 * BLOCK_S).await;
+    });
+}
+
+#[test]
+fn the_roots_that_expire_first_go_first() {
+    play(200, async |world| {
+        let urgent = world.put_many(200);
+        world.begin_term(1, DAY_S);
+        world.put_many(2000);
+        world.start_relay(0);
+        pass(200).await;
+        assert!(world.unsettled().first() > urgent.last());
+    });
 }
 
 #[test]
@@ -130,15 +150,16 @@ fn roots_from_before_the_contracts_first_term_hold_nothing_up() {
         world.put();
         world.begin_term(1, DAY_S);
         let first = world.state().gateway.terms[1];
-        world.state().chain.blocks[1].contract = Some(larkspur_settlement::Checker::new(first));
+        world.state().chain.blocks[1].deploy(first);
         world.begin_term(2, DAY_S);
         world.start_relay(0);
         world.expect_within(2 * BLOCK_S, "the handover is in", || world.term() == 2).await;
+        assert!(world.state().events.iter().all(|event| matches!(event, Event::Relayed(..))));
     });
 }
 
 #[test]
-fn an_undone_handover_does_not_overtake_another_accounts_undone_root() {
+fn an_undone_handover_shuts_out_no_undone_root_of_another_account() {
     play(DAY_S, async |world| {
         world.put();
         world.begin_term(1, DAY_S);
@@ -159,7 +180,7 @@ fn an_undone_handover_does_not_overtake_another_accounts_undone_root() {
 }
 
 #[test]
-fn a_handover_that_was_held_goes_though_the_gateway_has_died() {
+fn a_handover_does_not_wait_for_a_root_until_the_gateway_has_died() {
     play(DAY_S, async |world| {
         let slot = world.put();
         world.state().gateway.uncertified.insert(slot);
@@ -178,12 +199,13 @@ fn older_roots_fill_the_gap_before_a_handover_that_an_earlier_run_left_waiting()
         let late = world.put_many(3);
         world.state().gateway.uncertified.extend(late);
         world.begin_term(1, DAY_S);
-        world.begin_term(2, DAY_S);
         let relay = world.start_relay(0);
         pass(2 * BLOCK_S).await;
         world.state().gateway.uncertified.clear();
+        world.expect_settled_within(2 * BLOCK_S).await;
+        world.begin_term(2, DAY_S);
         let is_waiting = || world.unsettled().is_empty() && !world.state().chain.pool.is_empty();
-        world.expect_within(3 * BLOCK_S, "the second handover is sent", is_waiting).await;
+        world.expect_within(BLOCK_S / 2, "the second handover is sent", is_waiting).await;
         relay.abort();
         world.state().chain.undo(1, true);
         let newer = world.state().gateway.terms[1].first_slot;
@@ -219,7 +241,6 @@ fn no_outage_that_ends_well_before_the_expiry_loses_a_root() {
 
 /// A gateway says "not yet" of a certificate that it lacks for as long as one of its sources is down.
 #[test]
-#[ignore = "known bug settlement-40: the handover is held"]
 fn a_certificate_that_only_a_dead_source_may_have_delays_no_later_term() {
     play(DAY_S, async |world| {
         let slot = world.put();
@@ -277,7 +298,6 @@ fn a_deep_reorganisation_shuts_out_no_root_of_a_short_term() {
 }
 
 #[test]
-#[ignore = "known bug settlement-9: BROKEN: the handover has shut out the undone root"]
 fn a_deep_reorganisation_shuts_out_no_root_of_another_gateway() {
     undo_a_late_root(15, false);
 }
@@ -298,65 +318,35 @@ fn a_restarted_relay_does_not_wait_for_roots_that_are_final() {
 }
 
 #[test]
-fn a_previous_term_that_the_gateway_cannot_name_holds_a_handover_for_an_hour() {
+fn a_root_that_has_long_been_refused_is_sent_once_it_is_repaired() {
     play(DAY_S, async |world| {
-        world.state().gateway.omits_previous = true;
-        world.begin_term(20, DAY_S);
-        world.begin_term(21, DAY_S);
-        let relay = world.start_relay(0);
-        world.expect_settled_within(3700).await;
-        relay.abort();
-        world.state().gateway.terms.drain(..2);
-        world.begin_term(22, DAY_S);
+        let slot = world.put();
+        world.state().gateway.damaged.insert(format!("slots/{slot}"));
+        world.state().gateway.missigned.insert(slot);
+        world.begin_term(1, DAY_S);
+        world.begin_term(2, DAY_S);
         world.start_relay(0);
+        pass(3700).await;
+        world.state().gateway.damaged.clear();
         pass(3500).await;
-        assert_eq!(world.term(), 21);
+        assert_eq!((world.term(), world.unsettled()), (2, vec![slot]));
+        world.state().gateway.missigned.clear();
         world.expect_settled_within(200).await;
     });
 }
 
 #[test]
-fn an_outage_does_not_count_towards_the_hour_of_a_refused_root() {
-    for is_mended in [true, false] {
-        play(DAY_S, async |world| {
-            let slot = world.put();
-            world.state().gateway.damaged.insert(format!("slots/{slot}"));
-            world.state().gateway.missigned.insert(slot);
-            world.begin_term(1, DAY_S);
-            world.begin_term(2, DAY_S);
-            world.start_relay(0);
-            pass(3700).await;
-            world.state().gateway.damaged.clear();
-            pass(3500).await;
-            assert_eq!(world.term(), 1);
-            if is_mended {
-                world.state().gateway.missigned.clear();
-            }
-            world.expect_within(200, "the handover is in", || world.term() == 2).await;
-            assert_eq!(world.unsettled().is_empty(), is_mended);
-        });
-    }
-}
-
-#[test]
-fn a_root_that_was_gone_is_asked_for_once_more_before_the_handover() {
-    for is_held in [false, true] {
-        play(DAY_S, async |world| {
+fn a_root_that_was_gone_is_asked_for_until_its_term_expires() {
+    for left_s in [60, 300, 3600] {
+        play(3 * 3600, async |world| {
             let slots = world.put_many(3);
             world.state().gateway.missed.extend([slots[0], slots[1]]);
             world.begin_term(1, DAY_S);
-            if is_held {
-                world.state().gateway.uncertified.insert(slots[2]);
-                world.begin_term(2, DAY_S);
-            }
+            world.begin_term(2, DAY_S);
             world.start_relay(0);
-            pass(2 * 3600).await;
+            pass(3 * 3600 - left_s).await;
             world.state().gateway.missed.remove(&slots[0]);
-            world.state().gateway.uncertified.clear();
-            if !is_held {
-                world.begin_term(2, DAY_S);
-            }
-            world.expect_within(6 * BLOCK_S, "the handover is in", || world.term() == 2).await;
+            pass(left_s).await;
             assert_eq!(world.unsettled(), [slots[1]]);
         });
     }
@@ -376,23 +366,4 @@ fn skipped_slot_numbers_hold_no_handover_beyond_a_short_term() {
             world.expect_settled_within(4 * BLOCK_S).await;
         }
     });
-}
-
-#[test]
-fn a_handover_waits_for_finality_only_if_a_term_is_long() {
-    // One short step between expiries comes of a chain that shortens its terms' validity.
-    for (steps_s, waits) in [([DAY_S, 60], true), ([60, DAY_S], true), ([60, 60], false)] {
-        play(DAY_S, async |world| {
-            world.put();
-            world.begin_term(1, DAY_S + steps_s[0]);
-            let first = world.start_relay(0);
-            world.expect_settled_within(3 * BLOCK_S).await;
-            first.abort();
-            world.state().gateway.next_slot += 7200;
-            world.begin_term(2, DAY_S + steps_s[0] + steps_s[1]);
-            world.start_relay(1);
-            pass(300).await;
-            assert_eq!(world.term() == 1, waits, "with steps of {steps_s:?} s");
-        });
-    }
 }

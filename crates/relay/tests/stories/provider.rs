@@ -101,7 +101,6 @@ fn answer(
             "baseFeePerGas": quantity(chain.base_fee),
         }))),
         "eth_getTransactionCount" => quantity(at(&parameters[1])?.counts[usize::from(account)]),
-        "eth_getStorageAt" => json!(Hex(at(&parameters[2])?.previous_term.0)),
         "eth_call" if parameters[1] == "pending" && habits.shows_pending => {
             let (mut block, call) = (chain.head().clone(), data());
             let matters = |waiting: &&Transaction| match submitted(&waiting.data).unwrap().subject {
@@ -154,7 +153,9 @@ fn view(block: &Block, call: &[u8]) -> Vec<u8> {
     let Some(contract) = &block.contract else { return Vec::new() };
     if call == abi::newest_term() {
         let term = contract.newest_term();
-        return [term.id().0, word(term.number), word(term.first_slot), word(term.expiry)].concat();
+        let numbers =
+            [term.number, term.first_slot, term.expiry].into_iter().chain(block.first_term);
+        return term.id().0.into_iter().chain(numbers.flat_map(word)).collect();
     }
     let slot = u64::from_be_bytes(*call.last_chunk().unwrap());
     if call == abi::receipt(slot) {

@@ -49,7 +49,7 @@ pub fn play(first_term_s: u64, story: impl AsyncFnOnce(World)) {
         let (now, mut gateway) = (UNIX_EPOCH.elapsed().unwrap().as_secs(), Gateway::default());
         gateway.begin_term(0, now + first_term_s);
         let world = World(Arc::new(Mutex::new(State {
-            chain: Chain::new(now, Some(gateway.terms[0])),
+            chain: Chain::new(now, gateway.terms[0]),
             gateway,
             habits: Habits::default(),
             missed: 0.0,

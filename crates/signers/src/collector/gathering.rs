@@ -56,7 +56,7 @@ impl Collector {
             let overdue_at = Instant::now() + OVERDUE_SLOTS * self.desk.network.timing.slot();
             for (topic, roster) in self.topics() {
                 if topic.slot.is_none() && !before.contains_key(&topic) {
-                    // This handover will shut out the roots of these slots.
+                    // Their term may soon expire, and a repeated put may have been confirmed in one.
                     self.look_for_puts(|slot| slot < roster.term.first_slot);
                 }
                 let progress = before.remove(&topic).unwrap_or(Progress {

@@ -17,8 +17,8 @@ use tokio::time::Instant;
 
 use super::{Collector, Object};
 
-/// How many terms' lists are kept. A relay needs three.
-const LISTS_MAX: usize = 8;
+/// How many terms' lists are kept. A relay asks for each unexpired term, and most often for the latest.
+const LISTS_MAX: usize = 64;
 /// For how long a term's list is good for finding the next term's slots in it.
 const MISFILED_FOR: Duration = Duration::from_mins(10);
 /// How long one request goes on looking for receipts. The next goes on from there.

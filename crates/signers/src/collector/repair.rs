@@ -52,7 +52,13 @@ impl Collector {
                 .into_iter()
                 .map(|(decision, roster)| (decision.info.slot, roster.term.number))
         };
-        let listings = || slots().map(|(slot, _)| Object::Listings(slot)).collect();
+        // A source may have the certificate of a slot whose term this gateway was never told of.
+        let listings = || {
+            let has_sources = !self.gateway.ledger.sources.is_empty();
+            let slots = self.desk.accepted_decisions().map(|decision| decision.info.slot);
+            let provable = slots.filter(|slot| has_sources || self.desk.roster_of(*slot).is_some());
+            provable.map(Object::Listings).collect()
+        };
         let puts = || slots().map(|(slot, term)| Object::Put { term, slot }).collect();
         tokio::join!(
             self.keep(certificates),
@@ -236,7 +242,7 @@ impl Collector {
     }
 
     /// The true listings of the blob that the chain has accepted in `slot`.
-    async fn find_listings(&self, slot: u64) -> Option<Listings> {
+    pub(super) async fn find_listings(&self, slot: u64) -> Option<Listings> {
         let header = self.desk.state.read(|snapshot| snapshot.decisions.get(slot)?.header())?;
         let bundle = self.gateway.keeper.bundle(slot, header).await?;
         Some(in_lull(&self.desk.state, move || Listings::of_blob(slot, header, &bundle)).await)

@@ -26,7 +26,7 @@ impl Custodians for NoCustodians {
     }
 }
 
-/// A relay gives a root up if it is `Missed`, and holds its handover for any other failure.
+/// A relay seldom asks again for a root that is `Missed`.
 #[tokio::test(start_paused = true)]
 async fn a_source_that_is_down_for_a_day_is_waited_for() {
     let silent = TcpListener::bind("127.0.0.1:0").unwrap();

@@ -178,6 +178,8 @@ fn successions(plan: &mut Plan, first: &Office) {
     plan.valid("a second handover", after(1, to_third.clone()));
     plan.valid("the new term's first slot", after(1, signed(&second, 200)));
     plan.valid("the old term's last slot, after its handover", after(1, signed(first, 199)));
+    plan.valid("the first term's last slot, after two handovers", after(2, signed(first, 199)));
+    plan.valid("the second term's slot, after two handovers", after(2, signed(&second, 299)));
     plan.valid("a term with no successor goes on signing", after(0, signed(first, 900)));
     plan.valid("the last second of a term", json!({"/now": first.term.expiry - 1}));
     plan.valid("the new term outlives the old", when_expired(after(1, signed(&second, 200))));
@@ -189,12 +191,17 @@ fn successions(plan: &mut Plan, first: &Office) {
         "the old term at its expiry",
         when_expired(after(1, signed(first, 199))),
     );
+    let late = when_expired(after(2, signed(first, 199)));
+    plan.invalid("expired", "the first term at its expiry, after two handovers", late);
     plan.invalid("unknown_term", "a new term before its handover", after(0, signed(&second, 200)));
-    plan.invalid("unknown_term", "the term before the last", after(2, signed(first, 150)));
     plan.invalid("out_of_term", "a slot before the first term", after(0, signed(first, 99)));
     plan.invalid("out_of_term", "the old term signs a new slot", after(1, signed(first, 200)));
     plan.invalid("out_of_term", "the new term signs an old slot", after(1, signed(&second, 199)));
+    let trespass = after(2, signed(first, 200));
+    plan.invalid("out_of_term", "the first term signs the second's slot, in the third", trespass);
     plan.invalid("taken", "a second successor", after(1, handover(first, third.term)));
+    let fork = after(2, handover(first, Office::small(4).term));
+    plan.invalid("taken", "a second successor, after two handovers", fork);
     let empty = first.certify(Subject::Root { slot: 150, header: HEADER, root: [0; 32] }, &[]);
     plan.invalid("taken", "a second root, after an empty one", json!({"/earlier": [hex(empty)]}));
     for (name, term) in [
