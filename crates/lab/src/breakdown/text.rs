@@ -18,7 +18,7 @@ impl Display for Breakdown {
 impl Breakdown {
     fn write_milestones(&self, out: &mut Formatter<'_>) -> fmt::Result {
         let heading = |group: &str, times: &Histogram| {
-            columns([&format!("{} {group} p1", times.total()), "p50", "p99", "max"])
+            columns([&format!("{} {group} p1", times.total()), "p50", "p90", "p99", "max"])
         };
         let committee = heading("voters", self.committee_verdicts());
         let honest = heading("honest", self.honest_verdicts());
@@ -73,9 +73,14 @@ impl Breakdown {
     }
 
     fn write_slowest(&self, out: &mut Formatter<'_>) -> fmt::Result {
-        if let Some(waits_ms) = self.waits_of_slowest_ms {
-            let waits = list(WAITS.iter().zip(waits_ms));
-            writeln!(out, "  the slowest 1% of voters waited for: {waits}")?;
+        let groups = [
+            ("the mean voter", self.waits_of_committee_ms),
+            ("the slowest 1% of voters", self.waits_of_slowest_ms),
+        ];
+        for (group, waits_ms) in groups {
+            if let Some(waits_ms) = waits_ms {
+                writeln!(out, "  {group} waited for: {}", list(WAITS.iter().zip(waits_ms)))?;
+            }
         }
         let median = |times: &Histogram| times.percentile(50).unwrap_or(i64::MAX);
         if let Some((column, times)) = self.columns.iter().max_by_key(|(_, times)| median(times)) {
@@ -125,11 +130,11 @@ fn milliseconds(time_ms: Option<i64>) -> String {
 }
 
 fn percentiles(times: &Histogram) -> String {
-    columns([1, 50, 99, 100].map(|percent| milliseconds(times.percentile(percent))))
+    columns([1, 50, 90, 99, 100].map(|percent| milliseconds(times.percentile(percent))))
 }
 
-fn columns([first, second, third, fourth]: [impl Display; 4]) -> String {
-    format!("{first:>16}{second:>6}{third:>6}{fourth:>6}")
+fn columns([p1, p50, p90, p99, max]: [impl Display; 5]) -> String {
+    format!("{p1:>16}{p50:>6}{p90:>6}{p99:>6}{max:>6}")
 }
 
 fn list(items: impl Iterator<Item = (impl Display, impl Display)>) -> String {
