@@ -34,6 +34,8 @@ These are the custodians, of 161, that failed an audit at 12, 36 and 60 s in `cr
 
 ## When a wait ends
 
+This is the rule of 4bc85499. [Readiness no longer goes by it](readiness.md) for rejected slots.
+
 **Problem.** A slot that is rejected or undecided may have a blob or none. Four rules in turn said when a node may stop waiting for one, and each left a way to lose it ([custody-73](bugs/custody-73.md), [74](bugs/custody-74.md), [80](bugs/custody-80.md), [83](bugs/custody-83.md)).
 They all took an answer that shows nothing for a denial: silence, or "absent" from a disk that was not there.
 

@@ -8,6 +8,8 @@
 
 To end the wait once a later blob has come lost, by reading: after a partition the next builder may be on the node's side, while the rejected blob is on the other. That would trade a false 206 for a false 200 ([custody-94](custody-94.md)).
 
-**Test.** `a_withheld_blob_leaves_nodes_ready_among_silent_colluders`, marked.
+**Fix.** Readiness [waits for no rejected slot whose blob nobody offers](../readiness.md). Such a slot counts in `unsure_slots`. A slot that the chain has yet to decide is still waited for.
+
+**Test.** `a_withheld_blob_leaves_nodes_ready_among_silent_colluders`.
 
 **Found by.** The author of that rule, by reading.

@@ -8,6 +8,9 @@ Nothing is lost unless the keepers' disks are replaced in that time. An accepted
 
 **Tried.** To wait was the rule before those two, and kept healthy networks at 206 for an hour. [custody-93](custody-93.md) has the blobs fetched when a keeper is back.
 
-**Test.** `new_disks_wait_for_one_keeper_in_twenty_although_the_chain_has_rejected_everything`, marked. It and `a_new_network_gets_ready_with_a_twentieth_down` cannot both pass without [a new message](custody-89.md).
+**Fix.** One signal could not serve both purposes, so there are [two](../readiness.md). `/health` says 200, and `unsure_slots` stays above 0, which stops the replacement of disks. The exception for a launch is gone.
+If most validators wrongly believe that they would know, nothing can tell: that is [custody-98](custody-98.md).
+
+**Test.** `new_disks_are_unsure_while_one_keeper_in_twenty_is_away`.
 
 **Found by.** Reading the costs of custody-85 and 86 against the promises.

@@ -26,11 +26,6 @@ class AnHourOld(fleets.FaultyChain):
         return super().run_slot()
 
 
-class Restoring(fleets.Fleet):
-    def wait_until_ready(self, members: list[fleets.Member]) -> None:
-        """New nodes ask each other for that hour's blobs, which takes minutes. The client does not wait for it."""
-
-
 def slowly(path, *body):
     if path == "/chain/v1/decisions":
         time.sleep(1)
@@ -39,7 +34,7 @@ def slowly(path, *body):
 
 
 fleets.FaultyChain = AnHourOld
-fleet = Restoring(size=4, gateways=0)
+fleet = fleets.Fleet(size=4, gateways=0)
 node = fleet.nodes[1]
 node.kill()
 taken, at_once, node.api.call = [], node.api.call, slowly

@@ -202,7 +202,7 @@ impl NodeState {
     fn set_backlog(&self, backlog: Backlog) {
         let before = self.read(|snapshot| snapshot.backlog).unwrap_or_default();
         self.snapshot.send_modify(|snapshot| snapshot.backlog = Some(backlog));
-        let Backlog { pending: backlog_slots, lost: lost_slots } = backlog;
+        let Backlog { pending: backlog_slots, lost: lost_slots, .. } = backlog;
         if lost_slots > before.lost {
             tracing::warn!(backlog_slots, lost_slots, "a slot is beyond repair: no peer has it");
         } else if backlog_slots == 0 && before.pending > 0 {

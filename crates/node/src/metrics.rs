@@ -254,6 +254,11 @@ impl Metrics {
         now.add(Gauge::new("view_ratio", help)).set(gauges.view_share);
         now.gauge("custody_backlog_slots", gauges.backlog.pending, "Slots still to be restored.");
         now.gauge("custody_lost_slots", gauges.backlog.lost, "Slots found to be beyond repair.");
+        now.gauge(
+            "custody_unsure_slots",
+            gauges.backlog.unsure,
+            "Rejected slots whose blob a peer may have.",
+        );
         now.gauge("builder_queued_bytes", gauges.queued_bytes, "Payloads that wait for a blob.");
         let help = "The most that the next blob may hold. It is lower while blobs are denied.";
         now.gauge("builder_blob_limit_bytes", gauges.blob_bytes_max, help);

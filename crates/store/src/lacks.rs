@@ -1,26 +1,22 @@
-//! What a folder remembers of slots whose lines it lacks, so that a restart neither ends a wait for them nor
-//! begins one anew. It is all in the names of empty files.
+//! What a folder remembers of slots whose lines it lacks, so that a restart does not begin their search anew.
+//! It is all in the names of empty files.
 //!
 //! - `since-TIME` says when the folder was new. One without it is taken to be older than every slot.
-//! - An empty file of columns says that a rejected slot needs no wait.
-//! - `SLOT.denied` beside it says so of an undecided one, for which a crash in the slot leaves an empty file too.
+//! - `SLOT.denied` says that peers know of no blob.
 //! - `SLOT.lost` says that all who might have had the slot have denied it.
 //!
 //! Nothing is synced here. The next slot does that, and until then a power cut only undoes the note.
 
-use std::io;
-
-use larkspur_grid::Axis;
 use larkspur_protocol::{DiskError, Lack, Past};
 use larkspur_wire::Time;
 
 use crate::Folder;
-use crate::drafts::{band_name, file_name, parse_name};
+use crate::drafts::{file_name, parse_name};
 
 const SINCE: &str = "since-";
 /// The kind of the file that marks a slot as lost.
 pub(crate) const LOST: &str = "lost";
-/// The kind of the file that marks an undecided slot as denied.
+/// The kind of the file that marks a slot as denied.
 pub(crate) const DENIED: &str = "denied";
 
 /// Reads the notes. A folder that has no slot's file yet is noted as new at `now`.
@@ -42,17 +38,10 @@ pub(crate) fn recall(folder: &dyn Folder, now: Time) -> Result<Past, DiskError> 
     Ok(Past { since, lost: marked(LOST), denied: marked(DENIED) })
 }
 
-/// Notes a slot's `lack`, and leaves any lines that are there.
-pub(crate) fn note(folder: &dyn Folder, slot: u64, lack: Lack) -> io::Result<()> {
-    let columns = band_name(slot, Axis::Column);
+/// The name of the file that notes a slot's `lack`.
+pub(crate) fn mark(slot: u64, lack: Lack) -> String {
     match lack {
-        Lack::Unanswered if folder.length(&columns)? == 0 => folder.remove(&columns),
-        Lack::Unanswered => Ok(()),
-        Lack::Denied => folder.create(&columns).map(drop),
-        Lack::DeniedUndecided => {
-            let mark = folder.create(&file_name(slot, DENIED));
-            folder.create(&columns).and(mark).map(drop)
-        }
-        Lack::Lost => folder.create(&file_name(slot, LOST)).map(drop),
+        Lack::Denied => file_name(slot, DENIED),
+        Lack::Lost => file_name(slot, LOST),
     }
 }

@@ -1,75 +1,49 @@
-//! Which slots keep a node from being ready, and which count as lost.
+//! Which slots keep a node from being ready, which count as lost, and which as unsure.
 //!
-//! A slot is *owed* if it is known to have had a blob that the node should keep. Readiness waits for it until
-//! it is repaired, or shown to be lost. A slot is only *awaited* if peers may have a blob that the node has
-//! missed. Their [denials](super::denials) end that wait, and no loss is counted.
+//! | The node lacks lines of a slot that | It is |
+//! |---|---|
+//! | the chain has accepted, or the node has called "available" | pending until it is repaired or lost |
+//! | is undecided, and that the node may have missed | pending until its [search](super::search) is closed |
+//! | is rejected, and that the node may have missed | pending while a peer offers its lines, and otherwise unsure until its search is closed |
 //!
-//! Invariant: a builder that withholds its blob makes no node unready that stays up and hears most of its peers.
+//! Invariants:
+//! - Readiness never waits for a rejected blob that nobody has.
+//! - A builder that withholds its blob makes no node unready that stays up and hears most of its peers.
 
-use larkspur_grid::Axis;
 use larkspur_wire::Time;
 
-use super::inventory::{Entry, Inventory, Outcome};
+use super::entry::{Entry, Outcome};
+use super::inventory::Inventory;
+use super::search::Stage;
 use crate::machine::{Backlog, Lack};
-use crate::tuning::archive::FRUITLESS_ATTEMPTS_MAX;
 
 impl Entry {
-    /// Whether it lacks lines that can exist. Lines count only once they are synced.
-    fn is_short(&self) -> bool {
-        let is_short = |axis| {
-            let holding = self.holding(axis);
-            let is_sound = |line| !self.forged_lines.contains(&line);
-            holding.saves > 0
-                || !holding.seems_whole(self.header) && holding.lacking().any(is_sound)
-        };
-        // Nobody can have a forged line, so a builder could otherwise make every node unready.
-        is_short(Axis::Column) || is_short(Axis::Row) && !self.is_forged
-    }
-
+    /// Whether it lacks lines, by now, of a blob that is known to have existed.
     fn is_owed(&self, now: Time) -> bool {
-        let is_due = match self.outcome {
-            _ if self.is_expired => false,
-            Some(Outcome::NoBlob) => false,
-            Some(Outcome::Accepted(_)) => self.may_have_lost || now >= self.info.end(),
-            None => self.may_have_lost && self.header.is_some(),
-        };
-        is_due && self.is_short()
+        let is_due = self.has_known_blob() && (self.may_have_lost || now >= self.info.end())
+            || self.outcome.is_none() && self.may_have_lost && self.header.is_some();
+        is_due && !self.is_expired && self.is_short()
     }
 
-    /// Members may have called a blob available that the chain has rejected, or has yet to decide. Disks that
-    /// are replaced in turn must not lose it.
-    pub fn is_awaited(&self, now: Time) -> bool {
-        let is_suspended =
-            self.retries.is_unheard && self.retries.unanswered >= FRUITLESS_ATTEMPTS_MAX;
-        let was_cut_off = self.retries.was_cut_off
-            && !is_suspended
-            && !self.retries.denials.were_timely
-            && now >= self.info.end();
-        let may_have_missed = match self.outcome {
-            _ if self.is_expired => false,
-            Some(Outcome::NoBlob) if is_suspended => false,
-            Some(Outcome::NoBlob) => self.may_have_lost && self.has_lost_file || was_cut_off,
-            Some(Outcome::Accepted(_)) => false,
-            None if self.retries.was_denied && !self.has_lost_file => was_cut_off,
-            None => self.may_have_lost || was_cut_off,
-        };
+    /// Whether peers may have lines that the node has missed, of a blob that the chain has not accepted. Members may
+    /// have called it available, so disks that are replaced in turn must not lose it.
+    pub fn may_have_missed(&self, now: Time) -> bool {
         let has_source = self.info.validators.len() > 1 || self.unchecked().is_some();
-        may_have_missed && has_source && !self.retries.denials.end_wait() && self.is_short()
+        self.search.is_open()
+            && (self.may_have_lost || now >= self.info.end())
+            && self.accepted().is_none()
+            && !self.is_expired
+            && has_source
+            && self.is_short()
     }
 
-    /// What a later run should know of a slot whose repair has just found nothing.
-    pub fn lack(&self, now: Time) -> Option<Lack> {
-        match &self.retries {
-            _ if self.is_lost(now) => Some(Lack::Lost),
-            _ if self.accepted().is_some() => None,
-            retries if retries.denials.end_wait() && self.outcome.is_none() => {
-                Some(Lack::DeniedUndecided)
-            }
-            retries if retries.denials.end_wait() => {
-                (self.has_lost_file || retries.was_cut_off).then_some(Lack::Denied)
-            }
-            retries => retries.was_cut_off.then_some(Lack::Unanswered),
-        }
+    /// Whether readiness would wait for the slot if the node had missed it.
+    fn is_worth_a_wait(&self) -> bool {
+        self.outcome != Some(Outcome::NoBlob) || self.search.has_offer()
+    }
+
+    fn is_awaited(&self, now: Time) -> bool {
+        self.is_worth_a_wait() && self.may_have_missed(now)
     }
 
     /// Whether the node's readiness waits for this slot.
@@ -77,34 +51,40 @@ impl Entry {
         !self.retries.has_given_up() && self.is_owed(now) || self.is_awaited(now)
     }
 
+    /// Whether it is pending or unsure, so that somebody may be waiting for it.
+    pub fn is_sought(&self, now: Time) -> bool {
+        self.is_pending(now) || self.may_have_missed(now)
+    }
+
     /// Whether the node has given up on a blob that is known to have existed.
     pub fn is_lost(&self, now: Time) -> bool {
         self.retries.has_given_up() && self.is_owed(now) && !self.is_awaited(now)
     }
+
+    /// Whether the slot may have a blob that the node lacks, although it is neither pending nor lost.
+    fn is_unsure(&self, now: Time) -> bool {
+        self.may_have_missed(now) && !self.is_pending(now) && !self.is_lost(now)
+    }
+
+    /// What a later run should know of a slot whose repair has just found nothing.
+    pub fn lack(&self, now: Time) -> Option<Lack> {
+        let is_denied = self.accepted().is_none() && self.search == Stage::Closed;
+        if self.is_lost(now) { Some(Lack::Lost) } else { is_denied.then_some(Lack::Denied) }
+    }
 }
 
 impl Inventory {
-    /// The newest slot that the node lacks and takes for expired, until peers have denied it too.
-    ///
-    /// A folder knows only when its own period grew, and its peers' may have grown long before. Slots expire
-    /// in order, so their word that one has expired stands for all older ones.
-    pub fn doubted_expiry(&self, now: Time) -> Option<u64> {
-        let is_sought = |entry: &&Entry| {
-            let denials = &entry.retries.denials;
-            let may_have_blob = entry.accepted().is_some()
-                || (entry.has_lost_file || entry.unchecked().is_some()) && !denials.end_wait();
-            entry.is_expired && entry.is_short() && (may_have_blob || denials.show_expiry)
-        };
-        let newest = self.in_custody(now).rfind(is_sought)?;
-        (!newest.retries.denials.show_expiry).then_some(newest.info.slot)
-    }
-
-    /// The slots whose lines should be on disk at `now`, and are not.
+    /// The slots whose lines should be on disk at `now`, and are not. All whose expiry is doubted count as one.
     pub fn backlog(&self, now: Time) -> Backlog {
-        let pending = self.in_custody(now).filter(|entry| entry.is_pending(now)).count();
+        let count = |is_counted: fn(&Entry, Time) -> bool| {
+            self.in_custody(now).filter(|entry| is_counted(entry, now)).count()
+        };
+        let is_expiry_pending = self.doubted_expiries(now).any(Entry::is_worth_a_wait);
+        let is_expiry_unsure = !is_expiry_pending && self.doubted_expiry(now).is_some();
         Backlog {
-            pending: pending + usize::from(self.doubted_expiry(now).is_some()),
-            lost: self.in_custody(now).filter(|entry| entry.is_lost(now)).count(),
+            pending: count(Entry::is_pending) + usize::from(is_expiry_pending),
+            lost: count(Entry::is_lost),
+            unsure: count(Entry::is_unsure) + usize::from(is_expiry_unsure),
         }
     }
 }

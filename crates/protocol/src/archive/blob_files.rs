@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use larkspur_grid::Commitment;
 use larkspur_wire::{HeaderId, Time, Timing};
 
-use crate::archive::inventory::Entry;
+use crate::archive::entry::Entry;
 use crate::tuning::archive::scrub_pass_slots;
 use crate::tuning::blobs::FAILED_READS_MAX;
 

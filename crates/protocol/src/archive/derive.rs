@@ -8,7 +8,7 @@ use std::sync::Arc;
 use larkspur_grid::{Axis, Line, LineId, other_columns};
 
 use super::Archive;
-use super::inventory::AXES;
+use super::entry::AXES;
 use crate::endpoint::Env;
 use crate::machine::{Custody, Job, Op, Work};
 use crate::tuning::archive::REPAIRS_MAX;

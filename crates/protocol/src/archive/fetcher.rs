@@ -8,7 +8,7 @@ use larkspur_wire::{Band, Message, SlotInfo, Validator, ValidatorSet};
 use rand::RngExt;
 use rand::seq::SliceRandom;
 
-use super::inventory::Entry;
+use super::entry::Entry;
 use super::serve::is_assigned_server;
 use crate::endpoint::Env;
 use crate::fetch::{Fetcher, HolderSearch, Holders};

@@ -11,7 +11,7 @@ use larkspur_grid::Axis;
 use larkspur_wire::HeaderId;
 
 use super::Archive;
-use super::inventory::AXES;
+use super::entry::AXES;
 use crate::endpoint::Env;
 use crate::machine::DiskRequest;
 

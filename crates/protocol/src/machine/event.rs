@@ -77,6 +77,9 @@ pub struct Backlog {
     /// Slots that are known to have had a blob, and that no peer has served in several fair
     /// attempts. The node still tries now and then.
     pub lost: usize,
+    /// Slots that the node may have missed, and whose blob no peer has offered and too few have denied.
+    /// The chain has accepted none of them, so readiness does not wait for them.
+    pub unsure: usize,
 }
 
 /// A grid and the header that commits to it.

@@ -38,6 +38,11 @@ pub struct Judge {
 }
 
 impl Judge {
+    /// Whether the node has said that it is ready. The peers never answer about the rejected slots, so it may be unsure.
+    fn is_ready(&self) -> bool {
+        matches!(self.backlog, Some(Backlog { pending: 0, lost: 0, .. }))
+    }
+
     pub fn excuse(&mut self, slot: u64, kind: Kind) {
         self.kept.remove(&(slot, kind));
         self.damaged.insert((slot, kind));
@@ -140,7 +145,7 @@ impl World<'_> {
             for kind in [Kind::Rows, Kind::Columns] {
                 let is_sound = self.judge.kept.contains(&(slot, kind))
                     || self.judge.damaged.contains(&(slot, kind))
-                    || self.judge.backlog != Some(Backlog::default())
+                    || !self.judge.is_ready()
                     || self.has(slot, kind);
                 self.require(!is_due || is_sound, slot, &format!("is ready without its {kind:?}"));
             }
@@ -159,7 +164,7 @@ impl World<'_> {
                 "calls a lost blob confirmed"
             } else if is_served && !(self.has(slot, Kind::Rows) && self.has(slot, Kind::Columns)) {
                 "has not restored its lines"
-            } else if is_served && self.judge.backlog != Some(Backlog::default()) {
+            } else if is_served && !self.judge.is_ready() {
                 "is not ready"
             } else if !is_served
                 && self.has(slot, Kind::Blob)

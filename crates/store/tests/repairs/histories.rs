@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use larkspur_grid::Axis;
-use larkspur_protocol::Input;
+use larkspur_protocol::{Backlog, Input};
 use larkspur_store::CustodyStore;
 use larkspur_wire::ValidatorSet;
 use rand::seq::IndexedRandom;
@@ -113,6 +113,7 @@ fn play(seed: u64) -> Result<(), String> {
 
 /// Disks are replaced by the manual, on a chain that rejects some blobs and leaves others undecided, while
 /// one node is away at times. No node may be ready without a blob that it once had and that can still be read.
+/// If the chain has rejected that blob, it may instead be unsure.
 fn replace_disks(seed: u64) -> Result<(), String> {
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
     let (slot_s, deadline_s) = *TIMINGS.choose(&mut rng).unwrap();
@@ -145,8 +146,11 @@ fn replace_disks(seed: u64) -> Result<(), String> {
             if second == back_at {
                 net.restart(away, 0);
             }
-            let is_ready = |who: usize| net.hosts[who].backlog.pending == 0;
-            let (met, open) = duties.into_iter().partition::<Vec<_>, _>(|&(who, _)| is_ready(who));
+            let is_due = |&(who, slot): &(usize, u64)| {
+                let Backlog { pending, unsure, .. } = net.hosts[who].backlog;
+                pending == 0 && (unsure == 0 || !net.decisions.contains(&(slot, None)))
+            };
+            let (met, open) = duties.into_iter().partition::<Vec<_>, _>(is_due);
             if let Some((who, slot)) = met.into_iter().find(|&(who, slot)| !net.holds(who, slot)) {
                 return Err(format!(
                     "of {} nodes, {who} is ready without slot {slot}",

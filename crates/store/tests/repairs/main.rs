@@ -20,7 +20,7 @@ use larkspur_wire::{Datagram, Message, Time, Timing, ValidatorSet};
 
 use self::net::{NODES, TestNet, identity};
 
-const READY: Backlog = Backlog { pending: 0, lost: 0 };
+const READY: Backlog = Backlog { pending: 0, lost: 0, unsure: 0 };
 
 fn set(first_slot: u64, members: Range<usize>) -> ValidatorSet {
     ValidatorSet::new(first_slot, members.map(identity)).unwrap()

@@ -14,7 +14,8 @@ fn until_ready(net: &mut TestNet, who: usize, mut seconds: Range<u64>) -> u64 {
         net.run_until(second);
         net.hosts[who].backlog == READY
     };
-    seconds.find(is_ready).expect("it gets ready")
+    let second = seconds.find(is_ready);
+    second.unwrap_or_else(|| panic!("it stays at {:?}", net.hosts[who].backlog))
 }
 
 fn lacking(net: &TestNet, who: usize, slots: Range<u64>) -> Vec<u64> {
@@ -78,7 +79,7 @@ fn five_new_disks_wait_for_one_stopped_keeper_through_a_restart() {
     (1..6).for_each(|who| net.restart(who, 0));
     net.run_until(311);
     for host in &net.hosts[1..6] {
-        assert!(host.backlog.pending >= 5, "{:?}", host.backlog);
+        assert!(host.backlog.unsure >= 5, "{:?}", host.backlog);
     }
     net.restart(0, 0);
     until_ready(&mut net, 1, 312..400);

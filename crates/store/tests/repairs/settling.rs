@@ -1,10 +1,11 @@
-//! Slots that never had a blob keep no node unready for long, although some peers are silent.
+//! Slots that never had a blob keep no node unready for long, although some peers are silent. A rejected one that
+//! may have had a blob counts as unsure.
 
 use std::ops::Range;
 
-use larkspur_protocol::Input;
+use larkspur_protocol::{Backlog, Input};
 use larkspur_store::Folder;
-use larkspur_wire::{Message, SLOT, SlotInfo, Time, Timing, ValidatorSet};
+use larkspur_wire::{Cells, Message, SLOT, SlotInfo, Time, Timing, ValidatorSet};
 
 use crate::net::{TestNet, identity};
 use crate::{READY, message, network, set, timing};
@@ -13,7 +14,8 @@ fn assert_stay_ready(net: &mut TestNet, nodes: Range<usize>, seconds: Range<u64>
     for second in seconds {
         net.run_until(second);
         for who in nodes.clone() {
-            assert_eq!(net.hosts[who].backlog, READY, "node {who} is unready at {second} s");
+            let Backlog { pending, lost, .. } = net.hosts[who].backlog;
+            assert_eq!((pending, lost), (0, 0), "node {who} is unready at {second} s");
         }
     }
 }
@@ -36,20 +38,21 @@ fn a_new_network_gets_ready_with_a_twentieth_down() {
 }
 
 #[test]
-#[ignore = "known bug custody-89: is unready at"]
 fn a_new_network_of_four_gets_ready_with_one_down() {
     launch_with_one_down(4);
 }
 
 #[test]
-fn new_disks_wait_for_one_keeper_in_twenty_unless_the_chain_has_rejected_everything() {
+fn new_disks_wait_for_an_accepted_blob_and_are_unsure_of_rejected_ones() {
     let mut net = network(60, Timing::DEFAULT, [set(0, 0..20)]);
     net.run_until(35);
     net.decisions[..2].iter_mut().for_each(|(_, accepted)| *accepted = None);
     net.hosts[0].is_down = true;
     (1..20).for_each(|who| net.wipe(who));
     net.run_until(155);
-    assert!(net.hosts[1..20].iter().all(|host| host.backlog.pending >= 3));
+    assert!(
+        net.hosts[1..20].iter().all(|host| host.backlog.pending >= 1 && host.backlog.unsure >= 2)
+    );
 }
 
 /// The chain has rejected three blobs, and no slot since has had one. Node 0 stops, and the other `validators` get
@@ -75,9 +78,67 @@ fn assert_hold(net: &TestNet, nodes: Range<usize>, slots: Range<u64>) {
 }
 
 #[test]
-#[ignore = "known bug custody-94: is ready without slot"]
-fn new_disks_wait_for_one_keeper_in_twenty_although_the_chain_has_rejected_everything() {
-    assert_hold(&new_disks_without_the_keeper(set(0, 0..20)), 1..20, 0..3);
+fn new_disks_are_unsure_while_one_keeper_in_twenty_is_away() {
+    let net = new_disks_without_the_keeper(set(0, 0..20));
+    assert_hold(&net, 1..20, 0..3);
+    assert!(net.hosts[1..20].iter().all(|host| host.backlog == Backlog { unsure: 3, ..READY }));
+}
+
+/// Drops what node 0 is sent of slot 0, but for pages and the cells that are `let_through`.
+fn starve(net: &mut TestNet, let_through: fn(&Cells) -> bool) {
+    net.tamper = Box::new(move |_, to, bytes| match message(&bytes) {
+        Some(Message::Cells(cells)) if to == 0 && cells.slot == 0 && !let_through(&cells) => None,
+        _ => Some(bytes),
+    });
+}
+
+#[test]
+fn a_rejected_slot_counts_while_a_peer_offers_its_lines() {
+    let mut net = network(1, Timing::DEFAULT, [set(0, 0..4)]);
+    net.run_until(17);
+    net.decisions[0].1 = None;
+    starve(&mut net, |cells| cells.first == 0);
+    net.wipe(0);
+    net.run_until(20);
+    assert_eq!(net.hosts[0].backlog, Backlog { pending: 1, ..READY });
+    net.run_until(400);
+    assert_eq!(net.hosts[0].backlog, Backlog { unsure: 1, ..READY }, "a vain offer lapses");
+    starve(&mut net, |_| true);
+    net.run_until(460);
+    assert!(net.holds(0, 0) && net.hosts[0].backlog == READY);
+}
+
+#[test]
+fn a_rejected_slot_counts_at_a_node_that_called_it_available() {
+    let mut net = network(1, Timing::DEFAULT, [set(0, 0..64)]);
+    net.decides = false;
+    net.run_until(3);
+    assert!(net.hosts[0].votes[0].available.is_some());
+    starve(&mut net, |_| false);
+    net.give(0, Input::Decided { slot: 0, accepted: None });
+    net.run_until(20);
+    assert_eq!(net.hosts[0].backlog, Backlog { pending: 1, ..READY });
+    starve(&mut net, |_| true);
+    net.run_until(60);
+    assert!(net.holds(0, 0) && net.hosts[0].backlog == READY);
+}
+
+/// Three of four validators go back to folders from before a rejected blob, while the fourth is down.
+#[test]
+#[ignore = "known bug custody-98: is ready without slot"]
+fn restored_folders_are_unsure_while_the_last_keeper_is_away() {
+    let mut net = network(1, Timing::DEFAULT, [set(0, 0..4)]);
+    let copies: Vec<_> = net.hosts[..3].iter().map(|host| host.folder.snapshot(0)).collect();
+    net.run_until(11);
+    (net.decisions[0].1, net.hosts[3].is_down) = (None, true);
+    for (who, copy) in copies.into_iter().enumerate() {
+        copy.create("since-0").unwrap();
+        copy.sync().unwrap();
+        net.hosts[who].folder = copy;
+        net.restart(who, 0);
+    }
+    net.run_until(120);
+    assert_hold(&net, 0..3, 0..1);
 }
 
 #[test]
@@ -185,7 +246,6 @@ fn a_restart_does_not_wait_again_for_undecided_slots_without_a_blob() {
 }
 
 #[test]
-#[ignore = "known bug custody-90: is unready at"]
 fn a_withheld_blob_leaves_nodes_ready_among_silent_colluders() {
     let mut net = network(2, Timing::DEFAULT, [set(0, 0..10)]);
     net.run_until(23);
@@ -196,7 +256,7 @@ fn a_withheld_blob_leaves_nodes_ready_among_silent_colluders() {
 }
 
 /// Four new nodes join a chain that has rejected so many `slots`, and are to be ready two slots later.
-fn launch_after_rejected(slots: u64) {
+fn launch_after_rejected(slots: u64) -> TestNet {
     let mut net = network(0, Timing::DEFAULT, [set(0, 0..4)]);
     net.chain.genesis = net.chain.genesis - SLOT * slots as u32;
     net.decisions = (0..slots).map(|slot| (slot, None)).collect();
@@ -208,6 +268,7 @@ fn launch_after_rejected(slots: u64) {
     net.run_until(12 * slots - 1);
     net.without_client = 0..0;
     assert_stay_ready(&mut net, 0..4, 12 * (slots + 2)..12 * (slots + 4));
+    net
 }
 
 #[test]
@@ -216,9 +277,10 @@ fn a_new_network_gets_ready_after_a_few_rejected_slots() {
 }
 
 #[test]
-#[ignore = "known bug custody-97: is unready at"]
 fn a_new_network_gets_ready_after_an_hour_of_rejected_slots() {
-    launch_after_rejected(290);
+    let mut net = launch_after_rejected(290);
+    net.run_until(12 * 320);
+    assert!(net.hosts[..4].iter().all(|host| host.backlog == READY), "they stay unsure");
 }
 
 const RESTART_S: u64 = 12 * 563 + 7;

@@ -11,8 +11,8 @@ use larkspur_grid::{Axis, Manifest};
 use larkspur_wire::Time;
 
 use super::drafts::Drafts;
+use crate::archive::entry::Entry;
 use crate::archive::fetcher::NodeFetcher;
-use crate::archive::inventory::Entry;
 use crate::endpoint::Env;
 use crate::fetch::Goal;
 use crate::machine::Custody;

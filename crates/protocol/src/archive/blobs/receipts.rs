@@ -12,7 +12,7 @@ use larkspur_verdict::{Count, Counter, DOWN_MAX, Premises, StakeCount};
 use larkspur_wire::{Band, HeaderId, Message, Poll, Question, Time, Validator};
 use rand::RngExt;
 
-use crate::archive::inventory::Entry;
+use crate::archive::entry::Entry;
 use crate::endpoint::Env;
 use crate::tuning::blobs::ROUND_GAP;
 

@@ -19,7 +19,7 @@ use larkspur_wire::{
 use rustc_hash::FxHashMap;
 
 use super::{BandCache, Request};
-use crate::archive::inventory::Entry;
+use crate::archive::entry::Entry;
 use crate::endpoint::Env;
 use crate::tuning::serve::REQUEST_LIFE;
 
