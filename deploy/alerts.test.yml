@@ -61,16 +61,16 @@ tests:
   - name: one unconfirmed "available" pages, and an unconfirmed "unavailable" does not
     interval: 1m
     input_series:
-      - { series: 'larkspur_confirmations_total{instance="fooled", ground="silence", outcome="unconfirmed"}', values: 0x4 1x50 }
+      - { series: 'larkspur_confirmations_total{instance="fooled", ground="counted", outcome="unconfirmed"}', values: 0x4 1x50 }
       - { series: 'larkspur_confirmations_total{instance="denied", ground="none", outcome="unconfirmed"}', values: 0+1x55 }
-      - { series: 'larkspur_confirmations_total{instance="good", ground="silence", outcome="confirmed"}', values: 0+1x55 }
-      - { series: 'larkspur_confirmations_total{instance="good", ground="silence", outcome="unconfirmed"}', values: 0x55 }
+      - { series: 'larkspur_confirmations_total{instance="good", ground="counted", outcome="confirmed"}', values: 0+1x55 }
+      - { series: 'larkspur_confirmations_total{instance="good", ground="counted", outcome="unconfirmed"}', values: 0x55 }
     alert_rule_test:
       - { eval_time: 4m, alertname: LarkspurAvailableButUnconfirmed, exp_alerts: [] }
       - eval_time: 6m
         alertname: LarkspurAvailableButUnconfirmed
         exp_alerts:
-          - exp_labels: { instance: fooled, ground: silence, severity: page }
+          - exp_labels: { instance: fooled, ground: counted, severity: page }
             exp_annotations:
               summary: The node said "available" and then could not fetch the blob. It was fooled, or its link is flooded or too slow. The log has the slot.
       - { eval_time: 45m, alertname: LarkspurAvailableButUnconfirmed, exp_alerts: [] }

@@ -58,7 +58,7 @@ groups:
 
       - alert: LarkspurMissingDeadlines
         expr: |
-          sum by (instance) (rate(larkspur_verdicts_total{reason=~"counted|held|silence"}[15m]))
+          sum by (instance) (rate(larkspur_verdicts_total{reason=~"counted|held"}[15m]))
             / sum by (instance) (rate(larkspur_verdicts_total[15m])) < 0.9
         for: 5m
         labels: { severity: warn }

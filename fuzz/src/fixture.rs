@@ -29,7 +29,7 @@ pub fn population() -> Population {
     let address = |who| SocketAddr::from(([10, 0, 0, 1], 1000 + who as u16));
     let addresses = (0..=NODES).map(address).collect();
     let mut population =
-        Population::with(addresses, |seed| Arc::new(QuickKeys(seed))).trusting_silence();
+        Population::with(addresses, |seed| Arc::new(QuickKeys(seed)));
     // If nobody could collude, one "yes" from each of two bands would rightly pass a count.
     // With more than these eight, and the one that may crash, no count could pass among so few.
     population.network.colluders_max = Share::from_thousandths(350).expect("a share");
@@ -37,9 +37,9 @@ pub fn population() -> Population {
     population
 }
 
-/// The network in which members stream. No count can pass with its nine colluders.
+/// A network in which members must stream. No count can pass with its nine colluders.
 pub fn streaming_population() -> Population {
-    let mut population = population().with_silence(larkspur_wire::Silence::Ignore);
+    let mut population = population();
     population.network.colluders_max = Share::from_thousandths(380).expect("a share");
     population.chain.network = population.network;
     population

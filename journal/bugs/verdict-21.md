@@ -5,7 +5,9 @@ One member in 46 missed in the same way with no fault, on a busy machine. So did
 
 **Cause.** A batch counts only if one of the sixteen pings that follow it within 20 ms is answered, and it was never sent again. In so small a view the other batches are too few for any window.
 
-**Fix.** A member with up to twelve batches repeats as many as three that it has not seen to leave in 400 ms. In the model of one member, 99 of 100 now pass after such a loss, where none did, and 100 without it. It has not run on real processes.
+**Fix.** Subscriptions [went with silence](../silence-deleted.md). A poll that is lost is repeated, which `a_member_whose_uplink_loses_all_its_first_polls_sends_them_again` and `a_count_passes_though_all_its_first_yeses_were_lost` show. The rest of this file is of 4bc85499.
+
+**The first fix.** A member with up to twelve batches repeats as many as three that it has not seen to leave in 400 ms. In the model of one member, 99 of 100 now pass after such a loss, where none did, and 100 without it. It has not run on real processes.
 
 We had thought that each sending would be a further try for colluders, and would lower the limit. It is none. Colluders can choose which batches count, and the limit allows for every such choice already. A repeat has the same witnesses, so it adds
 no choice, and can only add to the subscriptions that arrive. The batch counts once, and from when a sending of its own was seen to leave.

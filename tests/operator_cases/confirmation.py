@@ -12,7 +12,7 @@ def status(slot):
 
 
 def outcomes(name):
-    grounds = "held", "counted", "silence", "none"
+    grounds = "held", "counted", "none"
     return sum(node.metric(f'confirmations_total{{ground="{ground}",outcome="{name}"}}') for ground in grounds)
 
 

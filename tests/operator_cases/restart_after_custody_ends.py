@@ -19,7 +19,7 @@ if not is_control:
 
 
 def alarms():
-    grounds = "held", "counted", "silence"
+    grounds = "held", "counted"
     return sum(node.metric(f'confirmations_total{{ground="{it}",outcome="unconfirmed"}}') for it in grounds)
 
 

@@ -5,11 +5,9 @@
 import signal
 import time
 
-import by_hand
 from fleet import Fleet, Member, each
 from harness import check, passed, wait_for
 
-by_hand.TRUSTS_SILENCE = True
 fleet = Fleet(size=256, gateways=0)
 fleet.wait_slots()
 restarted = {number: fleet.nodes[number] for number in range(0, 256, 16)}
@@ -65,7 +63,7 @@ check(fleet.chain.decisions[str(slot)]["accepted"], "the chain accepted its blob
 check(all(votes(slot)), f'none of them voted "unavailable" {votes(slot)}')
 reasons = [verdict["reason"] for node, verdict in verdicts.items() if has_warned(node, slot)]
 check(reasons, f"{len(reasons)} of them had a thin view when it was announced")
-check(set(reasons) <= {"held", "counted", "thin_view"}, f"and none of those passed on silence {reasons}")
+check(set(reasons) <= {"held", "counted", "thin_view"}, f"and each of those had a ground or blamed its view {reasons}")
 
 # Without a blob they all have to give up, however soon they find their peers.
 slot, verdicts = play_slot_after_restarts(paused=[fleet.builder])
@@ -77,8 +75,8 @@ check(all(has_warned(node, slot) for node in unsure), "and had said so in their 
 
 fleet.wait_until_ready(list(restarted.values()))
 node = unsure[0]
-wait_for("its view is wide again", lambda: node.ask("/chain/v1/status")[1]["grounds"] == ["counted", "silence"])
-wait_for("as its log says", lambda: grounds_logged(node)[-1] == "counted, silence")
+wait_for("its view is wide again", lambda: node.ask("/chain/v1/status")[1]["grounds"] == ["held", "counted"])
+wait_for("as its log says", lambda: grounds_logged(node)[-1] == "held, counted")
 check("none" in grounds_logged(node) and node.metric("ground_reachable") == 2, "and its metrics too")
 slot = len(fleet.chain.slots)
 wait_for("another slot is over", lambda: fleet.slots_run > slot)

@@ -1,4 +1,4 @@
-"""Only 80 of 256 validators can be found. They might all collude, so nobody takes their word, or their silence."""
+"""Only 80 of 256 validators can be found. They might all collude, so nobody takes their word."""
 
 import signal
 

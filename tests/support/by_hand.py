@@ -9,8 +9,6 @@ CHAIN = "0x" + os.urandom(32).hex()
 GRID = 16
 # The lines of every member's [link] table that take the place of its `up_mbit`.
 LINK = ""
-# Whether the files that are written from now on are those of a network that trusts silence.
-TRUSTS_SILENCE = False
 # Further lines for the table [network], in the files that are written from now on.
 TIMING = ""
 secret = os.urandom(32)
@@ -26,14 +24,12 @@ def use_full_size() -> None:
 
 
 def network(nodes):
-    lead, silence = ("randomness_lead_s = 4", 'silence = "trust"') if TRUSTS_SILENCE else ("", "")
-    return f"""{lead}
+    return f"""
 [network]
 chain = "{CHAIN}"
 grid = {GRID}
 committee = {nodes // 2}
 samples = 75
-{silence}
 {TIMING}
 [chain]
 jwt_secret_file = "jwt.hex"

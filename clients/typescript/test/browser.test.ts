@@ -63,7 +63,7 @@ test("slots appear as they pass, with their times and how full they were", async
   await row(genuine.slot).getByText(`${percent}% ·`).waitFor();
   assert.match(
     await row(genuine.slot).innerText(),
-    /Accepted.*votes.*available \d\.\d\d s · decided \d+\.\d\d s\s+(held|counted|silence)/s,
+    /Accepted.*votes.*available \d\.\d\d s · decided \d+\.\d\d s\s+(held|counted)/s,
   );
   const [newest] = await fetchJson("v1/slots");
   await row(String(Number(newest.slot) + 1)).waitFor();

@@ -161,7 +161,7 @@ export function checkMac(
   const secret = hash("larkspur pairwise key v1", shared, ...keys);
 
   const { message } = datagram;
-  const rollCall = ["Poll", "Yes", "NotYet", "Subscribe", "Holds", "Ping", "Pong", "Astray"];
+  const rollCall = ["Poll", "Yes", "Vouch"];
   const slots =
     "slot" in message && rollCall.includes(message.kind)
       ? [Number(message.slot)]
@@ -181,30 +181,4 @@ export function checkMac(
   );
   demand(equal(keyed(key, bytes.subarray(0, -12), 12), datagram.tag), "wrong_tag");
   return { secret, latestSlot };
-}
-
-/** The roll call's timetable, in milliseconds (spec/roll-call.md). */
-export function timetable(validators: number, members: number) {
-  const forClass = (most: number, lease: number, overdue: number) => {
-    const witnesses = Math.min(validators, most);
-    return {
-      lots: Math.floor((witnesses * 65536) / validators),
-      lease,
-      overdue,
-      pings: Math.ceil(most / witnesses),
-    };
-  };
-  return {
-    members: { ...forClass(5000, 3600, 2200), countsMembers: false },
-    others: { ...forClass(1200, 1600, 3000), countsMembers: members >= 100 },
-  };
-}
-
-/** The lot of a witness with a listener. */
-export function lot(secret: Bytes, randomness: Bytes, witness: number, listener: number): number {
-  const [low, high] = keyed(
-    secret,
-    concat(ascii("larkspur witness lot v1\0"), randomness, u32(witness), u32(listener)),
-  );
-  return low! + 256 * high!;
 }

@@ -1,7 +1,7 @@
 //! Whether a node has a slot's whole blob, as its operator and its consensus client see that.
 //!
-//! A verdict never changes, so this is how a node says that its trust in silence was right or
-//! wrong, or that a blob which it was denied is out after all. The machine does the fetching. The
+//! A verdict never changes, so this is how a node says whether a blob that it counted is really there,
+//! or that one which was unproven is out after all. The machine does the fetching. The
 //! only record is the blob on the disk, so after a restart a slot without one is unconfirmed.
 
 use larkspur_protocol::EventKind;

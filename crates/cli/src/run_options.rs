@@ -6,7 +6,7 @@ use clap::Args;
 use larkspur_lab::population::Population;
 use larkspur_lab::scenario::{DOWN_MBIT, Overrides, Scenario};
 use larkspur_lab::world::World;
-use larkspur_protocol::{Confirm, NodeSettings, Silence};
+use larkspur_protocol::{Confirm, NodeSettings};
 
 use larkspur_daemon::exit::{Failure, Outcome};
 
@@ -31,10 +31,6 @@ pub struct RunOptions {
     /// When nodes fetch the whole blob after their verdict: never, as-needed or always
     #[arg(long, value_name = "WHEN", default_value_t = Confirm::AsNeeded)]
     pub confirm: Confirm,
-    /// Whether the network lets nodes say "available" because few peers deny it: trust or ignore
-    /// [default: the scenario's, or ignore]
-    #[arg(long, value_name = "HOW")]
-    pub silence: Option<Silence>,
     /// The nodes' downlink in a scenario that names none
     #[arg(long, value_name = "N", default_value_t = DOWN_MBIT)]
     pub down_mbit: f64,
@@ -54,8 +50,8 @@ impl RunOptions {
     /// Draws the population of `scenario`, as these options change it.
     pub fn population_of(&self, scenario: Scenario) -> Outcome<Population> {
         let grid = self.grid.map(|grid| grid as usize);
-        let Self { seed, slots, silence, .. } = *self;
-        let scenario = scenario.with(Overrides { seed, slots, grid, silence });
+        let Self { seed, slots, .. } = *self;
+        let scenario = scenario.with(Overrides { seed, slots, grid });
         let world = World::open(self.world.as_deref()).map_err(Failure::bad_input)?;
         let population =
             scenario.and_then(|it| Population::new(it, world)).map_err(Failure::bad_input)?;

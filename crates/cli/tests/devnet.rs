@@ -88,7 +88,7 @@ fn nodes_behind_a_stalled_or_crowded_link_get_no_blob_and_the_records_say_what_t
             { kind = 'crowd', share = 0.1, for = '6s', load = 5000 },
         ]";
     let folder = folder_with(&(SMALL.to_owned() + faults));
-    let run = "devnet s.toml --out out --slots 1 --silence ignore";
+    let run = "devnet s.toml --out out --slots 1";
     larkspur(folder.path(), run).status().unwrap();
     let out = folder.path().join("out");
     assert_safe(&out);
@@ -97,7 +97,6 @@ fn nodes_behind_a_stalled_or_crowded_link_get_no_blob_and_the_records_say_what_t
     let struck: Vec<_> = rows.filter(|row| row[4] == "0").collect();
     assert!(struck.len() >= 5 && struck.iter().all(|row| row[6] != "available"), "{struck:?}");
     let summary = json(&out.join("summary.json")).unwrap();
-    assert_eq!(summary["silence"], "ignore");
     let greetings = &summary["sent_by_kind"]["others"]["before_deadline"]["greet"];
     assert!(greetings["datagrams"].as_f64() > Some(0.0), "{summary:#}");
 }

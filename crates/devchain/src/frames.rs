@@ -7,7 +7,7 @@ use bytes::BufMut;
 use larkspur_grid::Side;
 use larkspur_settlement::Registration;
 use larkspur_wire::{
-    Contact, Cursor, Decision, HeaderId, Malformed, Network, PublicKey, Share, Signature, Silence,
+    Contact, Cursor, Decision, HeaderId, Malformed, Network, PublicKey, Share, Signature,
     SlotCodec, SlotInfo, Timing, Validator, Vote,
 };
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -111,7 +111,6 @@ pub(super) fn put_network(out: &mut Vec<u8>, network: &Network) {
     let numbers = [network.side.get() as u32, network.committee, network.samples];
     numbers.into_iter().for_each(|number| out.put_u32_le(number));
     out.put_u16_le(network.colluders_max.thousandths());
-    out.put_u8(network.trusts_silence().into());
     out.put_u32_le(network.member_down_mbit);
     let timing = network.timing;
     for span in [timing.slot(), timing.deadline(), timing.notice()] {
@@ -127,7 +126,6 @@ pub(super) fn network(input: &mut Cursor) -> Result<Network, Malformed> {
         committee: input.u32()?,
         samples: input.u32()?,
         colluders_max: Share::from_thousandths(input.u16()?).ok_or(Malformed)?,
-        silence: if input.bool()? { Silence::Trust } else { Silence::Ignore },
         member_down_mbit: input.u32()?,
         timing: Timing::new(input.u64()?, input.u64()?, Some(input.u64()?), input.u64()?)
             .map_err(|_| Malformed)?,

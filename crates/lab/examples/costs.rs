@@ -9,7 +9,6 @@ use std::time::Instant;
 use larkspur_grid::{
     Column, Context, Grid, Line, LineId, Side, Strand, StrandEncoder, StrandLayout,
 };
-use larkspur_verdict::Lot;
 use larkspur_wire::{Keys, SecretKey, lane_width, strands_per_row};
 
 const SIDE: Side = Side::FULL;
@@ -20,7 +19,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let mut blob = vec![0; SIDE.capacity_bytes()];
     blake3::Hasher::new().finalize_xof().fill(&mut blob);
     keys();
-    lots();
+    secrets();
     macs();
     let pool = |cores| rayon::ThreadPoolBuilder::new().num_threads(cores).build();
     pool(1)?.install(|| coding(&blob))?;
@@ -53,16 +52,15 @@ fn keys() {
 }
 
 /// A node goes through its peers once or twice in a slot, so their secrets are not in its caches.
-fn lots() {
+fn secrets() {
     let key = |number: u32| SecretKey::from_seed(blake3::hash(&number.to_le_bytes()).as_bytes());
     let peers: Vec<_> = (0..10_000).map(|number| key(number).public()).collect();
     let nodes: Vec<_> = (10_000..10_009).map(key).collect();
     nodes.iter().for_each(|node| peers.iter().for_each(|peer| _ = node.shared(peer)));
     let mut turns = nodes.iter();
-    show("draw a lot", nodes.len(), peers.len(), || {
+    show("look up a shared secret", nodes.len(), peers.len(), || {
         let node = turns.next()?;
-        let lot = |peer| Some(Lot::draw(&node.shared(peer)?, &[1; 32], 2, 3).0);
-        peers.iter().map(lot).max()
+        peers.iter().map(|peer| node.shared(peer)).max()
     });
 }
 

@@ -5,14 +5,13 @@
 //! mixes meet the same network, and a search replays exactly. The winner may owe a little to that
 //! seed, and a small grid can hide an attack, so confirm it at full scale with fresh seeds.
 //!
-//! The choices stop short of filling a downlink, which wins by definition. So does false denial where
-//! silence is trusted, and where it is not, nobody listens to it.
+//! The choices stop short of filling a downlink, which wins by definition.
 
 use std::ops::ControlFlow;
 use std::path::Path;
 use std::time::Duration;
 
-use larkspur_wire::{Silence, Timing};
+use larkspur_wire::Timing;
 use toml::{Table, Value};
 
 use crate::check::{Scope, Summary, judge};
@@ -62,7 +61,7 @@ const CHOICES: &[&[&str]] = &[
     ],
 ];
 
-/// The choices that aim at members' streams, which only a network that ignores silence has.
+/// The choices that aim at members' streams.
 const STREAM_CHOICES: &[&[&str]] = &[
     &[
         "streams.answers = 'nothing'",
@@ -150,9 +149,7 @@ impl Search {
         let mut is_enough = self.tried.is_empty();
         while !is_enough {
             let index = self.rng.below(next.malicious.len() as u64) as usize;
-            let has_streams = next.network.silence == Silence::Ignore;
-            let choices =
-                if has_streams && self.rng.chance(0.5) { STREAM_CHOICES } else { CHOICES };
+            let choices = if self.rng.chance(0.5) { STREAM_CHOICES } else { CHOICES };
             let choice = *self.rng.pick(choices);
             next.malicious[index] = with(&next.malicious[index], self.rng.pick::<&str>(choice));
             is_enough = !self.tried.contains(&next.malicious) && !self.rng.chance(ONE_MORE);

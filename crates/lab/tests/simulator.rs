@@ -13,7 +13,7 @@ use larkspur_lab::scenario::{Overrides, Scenario};
 use larkspur_lab::sim::{self, Finished, Options, Progress};
 use larkspur_lab::swarm;
 use larkspur_lab::world::World;
-use larkspur_protocol::{Confirm, NodeSettings, Silence};
+use larkspur_protocol::{Confirm, NodeSettings};
 use larkspur_wire::Timing;
 use rayon::prelude::*;
 
@@ -86,8 +86,7 @@ fn simulate(scenario: Scenario) -> Outcome {
 #[test]
 fn a_seed_gives_the_same_run_on_any_number_of_threads() {
     let run = |seed, threads| {
-        let overrides =
-            Overrides { seed: Some(seed), slots: Some(2), grid: Some(16), ..Overrides::default() };
+        let overrides = Overrides { seed: Some(seed), slots: Some(2), grid: Some(16) };
         let scenario = parse(&common::text("faults")).with(overrides).unwrap();
         let outcome = simulate_until(scenario, threads, |_| false);
         (outcome.entries(0), outcome.entries(1), outcome.finished)
@@ -241,8 +240,7 @@ fn a_run_without_an_end_finishes_the_announced_slot_when_it_is_stopped() {
 #[test]
 fn random_faults_and_adversaries_break_no_promise() {
     let failure = |seed| {
-        let problem =
-            swarm::trial(seed, Silence::Ignore, tempfile::tempdir().unwrap().path()).unwrap()?;
+        let problem = swarm::trial(seed, tempfile::tempdir().unwrap().path()).unwrap()?;
         Some(format!("larkspur swarm --runs 1 --seed {seed}: {problem}"))
     };
     let failures: Vec<String> = SWARM_SEEDS.into_par_iter().filter_map(failure).collect();

@@ -9,7 +9,7 @@ use rustix::time::{ClockId, clock_gettime};
 
 /// The least change of the wall clock that a machine is told of. Smaller ones add up until they reach it.
 const SET_MIN: Duration = Duration::from_millis(1);
-/// The least jump of the clock that upsets a roll call. A window bears a smaller one.
+/// The least jump of the clock after which the stamps of datagrams are not believed.
 const STEP_MIN: Duration = Duration::from_millis(20);
 /// The longest sleep of a task that waits for a time of the wall clock, which may be set meanwhile.
 const LOOK_EVERY: Duration = Duration::from_millis(50);
@@ -103,7 +103,7 @@ impl Reading {
 pub(super) struct Jump {
     /// What the wall clock would show if it had not been set. It does count a suspension.
     pub from: Time,
-    /// Whether it is large enough to upset a roll call. A suspension counts here too.
+    /// Whether it is larger than [`STEP_MIN`]. A suspension counts here too.
     pub is_step: bool,
 }
 

@@ -11,10 +11,8 @@ use larkspur_grid::{STRANDS_MAX, Side};
 use larkspur_protocol::LinkRates;
 use larkspur_protocol::tuning::blobs::PIECE_OVERHEAD;
 use larkspur_protocol::tuning::roll_call::POLL_GAP_MIN;
-use larkspur_verdict::{Class, DOWN_MAX, reach};
-use larkspur_wire::{
-    Network, Share, Timing, Validator, ValidatorSet, column_bands, strands_per_row,
-};
+use larkspur_verdict::DOWN_MAX;
+use larkspur_wire::{Network, Timing, Validator, ValidatorSet, column_bands, strands_per_row};
 
 /// The part of a slot in which pieces can be relayed. The rest goes to hops, samples and syncs.
 const RELAYING_TIME: Duration = Duration::from_secs(2);
@@ -59,10 +57,8 @@ pub struct Shortfall {
 pub fn custodian_link(network: &Network, validators: u32) -> LinkRates {
     let bands = column_bands(network.side, validators, network.band_custodians);
     let band = band_link(network, bands, validators);
-    // Custodians vouch unasked, unless silence is trusted.
-    let yeses = count_rate(network, validators);
-    let polls = if network.trusts_silence() { yeses } else { 0 };
-    LinkRates::new(band.up_bits_per_s.saturating_add(polls), band.down_bits_per_s + yeses)
+    // Custodians vouch unasked, so a count takes no uplink.
+    LinkRates::new(band.up_bits_per_s, band.down_bits_per_s + count_rate(network, validators))
 }
 
 /// What it takes to keep one of so many `bands`, among so many `validators`.
@@ -184,7 +180,6 @@ pub fn check_custodian(
     link: LinkRates,
 ) -> Result<(), Shortfall> {
     check_honest_share(network, validators)?;
-    check_roll_call(network, validators)?;
     let bands = column_bands(network.side, validators, network.band_custodians);
     let whose = format!(
         "each of {validators} validators keeps {} of the {} columns, and so",
@@ -254,29 +249,6 @@ fn check_honest_share(network: &Network, validators: u32) -> Result<(), Shortfal
     Err(Shortfall { resource: Resource::HonestShare, advice })
 }
 
-/// Checks that a member can tell silent colluders from a withheld blob in the time that it has.
-fn check_roll_call(network: &Network, validators: u32) -> Result<(), Shortfall> {
-    let is_in_time = |colluders_max: Share| {
-        let (network, all) = (Network { colluders_max, ..*network }, validators as usize);
-        let reach = reach(&network.premises(all, all - 1), Class::Member, network.silence);
-        reach.held || reach.silence
-    };
-    if is_in_time(network.colluders_max) {
-        return Ok(());
-    }
-    let percents = (0..=network.colluders_max.thousandths() / 10).rev();
-    let mut lower = percents.filter_map(|percent| Share::from_thousandths(10 * percent));
-    let advice = format!(
-        "if {} of {validators} validators collude, too few are left for a roll call to end in time: \
-         lower {}, or add validators",
-        network.colluders_max,
-        lower
-            .find(|&it| is_in_time(it))
-            .map_or("`committee`".into(), |it| format!("`colluders_max` to {it}")),
-    );
-    Err(Shortfall { resource: Resource::HonestShare, advice })
-}
-
 fn check_rate(
     network: &Network,
     resource: Resource,
@@ -302,13 +274,13 @@ fn check_rate(
 
 #[cfg(test)]
 mod tests {
-    use larkspur_wire::Silence;
+    use larkspur_wire::Share;
 
     use super::*;
 
     const HOME: LinkRates = LinkRates::new(25_000_000, 50_000_000);
     const DATA_CENTRE: LinkRates = LinkRates::new(1_000_000_000, 1_000_000_000);
-    const NETWORK: Network = Network { silence: Silence::Trust, ..Network::full_size([0; 32]) };
+    const NETWORK: Network = Network::full_size([0; 32]);
 
     #[test]
     fn home_links_need_thousands_of_validators_and_data_centres_a_handful() {
@@ -323,22 +295,19 @@ mod tests {
     }
 
     #[test]
-    fn the_default_share_of_colluders_suits_every_size_and_a_larger_one_needs_more_validators() {
+    fn any_size_bears_the_default_share_of_colluders_or_more() {
         for validators in (2..300).step_by(7).chain([255, 256, 511, 512, 1024, 20_000]) {
             assert_eq!(check_custodian(&NETWORK, validators, DATA_CENTRE), Ok(()));
         }
         let network = Network { colluders_max: Share::at_least(0.8).unwrap(), ..NETWORK };
         assert_eq!(check_custodian(&network, 1024, DATA_CENTRE), Ok(()));
-        let streaming = Network { silence: Silence::Ignore, ..network };
-        assert_eq!(check_custodian(&streaming, 256, LinkRates::new(1 << 31, 1 << 31)), Ok(()));
-        let advice = check_custodian(&network, 256, DATA_CENTRE).unwrap_err().advice;
-        assert!(advice.contains("lower `colluders_max` to 0.68"), "{advice}");
+        assert_eq!(check_custodian(&network, 256, LinkRates::new(1 << 31, 1 << 31)), Ok(()));
     }
 
     #[test]
     fn a_hundred_thousand_need_more_than_home_links() {
         let colluders_max = Share::at_least(0.34).unwrap();
-        let network = Network { colluders_max, silence: Silence::Ignore, ..NETWORK };
+        let network = Network { colluders_max, ..NETWORK };
         assert_eq!(check_custodian(&network, 30_000, HOME), Ok(()));
         let least = custodian_link(&network, 100_000);
         assert_eq!(

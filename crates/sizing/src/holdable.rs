@@ -6,7 +6,7 @@
 
 use std::fmt;
 
-use larkspur_protocol::{LinkRates, holdable_bytes};
+use larkspur_protocol::LinkRates;
 use larkspur_verdict::Premises;
 use larkspur_wire::{Duties, Network, ValidatorSet, column_bands};
 
@@ -116,7 +116,7 @@ impl Holdable {
         let Some(duties) = set.duties(network) else {
             return Self::new(network, set.len() as u32, link);
         };
-        Self::under(&network.among(set), Load::of_stakes(network, set, &duties, link), link)
+        Self::under(network, Load::of_stakes(network, set, &duties, link), link)
     }
 
     fn under(network: &Network, load: Load, link: LinkRates) -> Self {
@@ -124,10 +124,7 @@ impl Holdable {
         let full_bytes = network.side.capacity_bytes();
         // The downlink's limit was measured with the default deadline.
         let scale = usable_s(network, SENDING_S) / SENDING_S;
-        let (by_downlink, by_uplinks) = if network.trusts_silence() {
-            // Members do not stream there: a full downlink would keep them from hearing silence.
-            (holdable_bytes(link.down_bits_per_s) as f64 * scale.min(1.0), f64::INFINITY)
-        } else if Premises::has_roll_call(bands) {
+        let (by_downlink, by_uplinks) = if Premises::has_roll_call(bands) {
             let copies = RELAY_OVERHEAD * places / f64::from(bands) + STREAM_OVERHEAD * members;
             let limit = honest_up / 8.0 * usable_s(network, SENDING_S) / copies;
             let of_measured = honest / honest_share(network) / MEASURED_AMONG;
@@ -201,7 +198,7 @@ fn streamed_bytes(down_mbit: f64) -> usize {
 
 #[cfg(test)]
 mod tests {
-    use larkspur_wire::{Identity, PublicKey, Silence, Validator};
+    use larkspur_wire::{Identity, PublicKey, Validator};
 
     use super::*;
     use crate::capacity::{has_time_to_poll, link_in_set};
@@ -241,15 +238,6 @@ mod tests {
         let held = |up| Holdable::new(&NETWORK, 5000, LinkRates::new(up, 250_000_000));
         assert_eq!(held(50_000_000).bytes >> 20, 22);
         assert!(held(75_000_000).is_full());
-    }
-
-    #[test]
-    fn the_fallback_is_the_plain_download_where_silence_is_trusted() {
-        let trusting = Network { silence: Silence::Trust, ..NETWORK };
-        for validators in [64, 1000, 10_000] {
-            let fallback = Holdable::as_published(&trusting, validators).bytes;
-            assert_eq!(fallback, holdable_bytes(50_000_000));
-        }
     }
 
     fn staked(stakes: impl IntoIterator<Item = u64>) -> ValidatorSet {

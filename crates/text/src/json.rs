@@ -10,8 +10,8 @@ use std::sync::Arc;
 
 use larkspur_grid::Side;
 use larkspur_wire::{
-    Contact, Contradiction, Identity, Network, PublicKey, Reason, Share, Silence, SlotBuilder,
-    SlotInfo, Time, Timing, TimingError, Validator, ValidatorSet,
+    Contact, Contradiction, Identity, Network, PublicKey, Reason, Share, SlotBuilder, SlotInfo,
+    Time, Timing, TimingError, Validator, ValidatorSet,
 };
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
@@ -163,8 +163,8 @@ pub struct NetworkJson {
     #[serde(serialize_with = "write_share", deserialize_with = "read_share")]
     #[serde(default = "default_colluders_max")]
     colluders_max: Share,
-    #[serde(default, serialize_with = "write_silence", deserialize_with = "read_silence")]
-    silence: Silence,
+    #[serde(default, skip_serializing, rename = "silence")]
+    _silence: RetiredSilence,
     #[serde(default = "default_member_down_mbit")]
     member_down_mbit: u32,
     slot_ms: Option<u64>,
@@ -205,12 +205,18 @@ fn default_member_down_mbit() -> u32 {
     Network::MEMBER_DOWN_MBIT
 }
 
-fn write_silence<S: Serializer>(silence: &Silence, serializer: S) -> Result<S::Ok, S::Error> {
-    serializer.collect_str(silence)
-}
+/// The retired key `silence`. A file may still turn it off, and one that turns it on is told how to upgrade.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct RetiredSilence;
 
-fn read_silence<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Silence, D::Error> {
-    String::deserialize(deserializer)?.parse().map_err(de::Error::custom)
+impl<'de> Deserialize<'de> for RetiredSilence {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        const ADVICE: &str = "has been removed, because a node that trusted it could be fooled: delete \
+            this line. If the network trusts silence, first restart every node and builder of the old \
+            version without that setting, and only then upgrade any";
+        let is_off = String::deserialize(deserializer)? == "ignore";
+        is_off.then_some(Self).ok_or_else(|| de::Error::custom(ADVICE))
+    }
 }
 
 fn default_colluders_max() -> Share {
@@ -242,7 +248,7 @@ impl From<Network> for NetworkJson {
             committee: network.committee,
             samples: network.samples,
             colluders_max: network.colluders_max,
-            silence: network.silence,
+            _silence: RetiredSilence,
             member_down_mbit: network.member_down_mbit,
             slot_ms: Some(network.timing.slot().as_millis() as u64),
             deadline_ms: Some(network.timing.deadline().as_millis() as u64),
@@ -261,7 +267,6 @@ impl From<NetworkJson> for Network {
             committee: json.committee,
             samples: json.samples,
             colluders_max: json.colluders_max,
-            silence: json.silence,
             member_down_mbit: json.member_down_mbit,
             timing: json.timing().expect("an impossible timing is refused when it is read"),
         }

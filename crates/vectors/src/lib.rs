@@ -53,7 +53,6 @@ pub const SUITES: &[Suite] = &[
     Suite { name: "strand", plan: seeding::strand, check: run::strand },
     Suite { name: "stream", plan: seeding::stream, check: run::stream },
     Suite { name: "evidence", plan: evidence::evidence, check: run::evidence },
-    Suite { name: "timetable", plan: chain::timetable, check: run::timetable },
     Suite {
         name: "settlement/signers",
         plan: settlement::signers,

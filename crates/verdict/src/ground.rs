@@ -1,7 +1,6 @@
-//! What an "available" rests on, and which grounds a node accepts.
+//! What an "available" rests on.
 
 use std::fmt;
-use std::str::FromStr;
 
 /// What an "available" rests on, besides the node's own samples. Earlier grounds assume less.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -11,14 +10,14 @@ pub enum Ground {
     /// More peers have said "yes" than could if the blob were withheld. This assumes a bound on
     /// the colluders, and nothing about time or the node's link.
     Counted,
-    /// The node listened for a whole window, and few peers said "not yet". This also assumes that
-    /// its link and its clock work.
+    /// What versions with `silence = "trust"` recorded if few peers had denied the blob. That assumed
+    /// that the node's link and clock worked. It is only read.
     Silence,
 }
 
 impl Ground {
-    /// Every ground, from the strongest to the weakest.
-    pub const ALL: [Ground; 3] = [Self::Held, Self::Counted, Self::Silence];
+    /// The grounds on which a node passes a slot, the strongest first.
+    pub const ALL: [Ground; 2] = [Self::Held, Self::Counted];
 
     /// Its name in interfaces, metrics and records.
     pub const fn name(self) -> &'static str {
@@ -33,39 +32,5 @@ impl Ground {
 impl fmt::Display for Ground {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(self.name())
-    }
-}
-
-/// Whether the nodes of a network may say "available" on the ground of [`Ground::Silence`]. It is a
-/// setting of the whole network, because one node's silence needs the others to be its witnesses.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Silence {
-    /// They may, and each is a witness for the others.
-    ///
-    /// It gains a ground for a full blob while most validators keep quiet, on links that are too
-    /// narrow to hold one and outside the committee too. It is off because whoever can filter a
-    /// node's link unseen can then fool that node. Turn it on only for a chain whose links are narrow
-    /// and that accepts that assumption. See `journal/silence-off.md`.
-    Trust,
-    /// They may not, and no witness speaks. A node's link can then delay it, but not fool it.
-    #[default]
-    Ignore,
-}
-
-impl fmt::Display for Silence {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(if *self == Self::Trust { "trust" } else { "ignore" })
-    }
-}
-
-impl FromStr for Silence {
-    type Err = &'static str;
-
-    fn from_str(text: &str) -> Result<Self, Self::Err> {
-        match text {
-            "trust" => Ok(Self::Trust),
-            "ignore" => Ok(Self::Ignore),
-            _ => Err("it must be \"trust\" or \"ignore\""),
-        }
     }
 }

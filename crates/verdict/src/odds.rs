@@ -28,23 +28,6 @@ pub fn ln_at_least(found: u32, drawn: u32, marked: u32, all: u32) -> f64 {
     exactly - (-ratio).ln_1p()
 }
 
-/// The fewest successes that `trials` trials of this `chance` all but certainly have: the chance of
-/// fewer is within the budget.
-pub fn fewest(trials: u32, chance: f64, ln_budget: f64) -> u32 {
-    assert!(0.0 < chance && chance < 1.0 && ln_budget < 0.0);
-    let ln_odds = (chance / (1.0 - chance)).ln();
-    let mut ln_exactly = f64::from(trials) * (-chance).ln_1p();
-    let mut budget_spent = 0.0;
-    for successes in 0..trials {
-        budget_spent += (ln_exactly - ln_budget).exp();
-        if budget_spent > 1.0 {
-            return successes;
-        }
-        ln_exactly += ln_odds + (f64::from(trials - successes) / f64::from(successes + 1)).ln();
-    }
-    trials
-}
-
 /// The sum of the least `how_many` of `numbers`, which it reorders.
 pub fn sum_of_least<N: Copy + Ord + std::iter::Sum>(numbers: &mut [N], how_many: usize) -> N {
     numbers.select_nth_unstable(how_many - 1);

@@ -1,21 +1,21 @@
-//! What a listener assumes about the validators, whichever ground it passes on.
+//! What a listener assumes about the validators.
 //!
 //! 1. At most [`Premises::colluders`] of them collude. The listener may know every one of those.
-//! 2. Who colludes, who is down and whom the listener knows do not depend on the slot's randomness.
+//! 2. Who colludes and who is down do not depend on the slot's randomness.
 //!    So the bands and the committee are uniform draws among them.
 
 use crate::odds;
 
 /// The chance, for one node and slot, that it passes a blob that cannot be rebuilt.
 pub const ERROR_MAX: f64 = 1e-9;
-/// The largest share of the validators that is honest and down. Silence assumes it, and a
-/// count [allows for](Premises::crashes) so many to crash after they have said "yes".
+/// The largest share of the validators that is honest and down. A count
+/// [allows for](Premises::crashes) so many to crash after they have said "yes".
 pub const DOWN_MAX: f64 = 0.05;
 
 /// The logarithm of one quarter of [`ERROR_MAX`], shared among so many `tries`.
 ///
-/// There is a quarter for each way to be wrong: the counts of custodians, a count of members, an
-/// assignment that leaves too few deniers, and the windows.
+/// One quarter is for the counts of custodians, and one for a count of members. The rest is spare, or
+/// goes to the draws of a set with stakes.
 pub(crate) fn ln_budget(tries: f64) -> f64 {
     assert!(tries >= 1.0);
     (ERROR_MAX / 4.0 / tries).ln()
@@ -30,9 +30,7 @@ pub struct Premises {
     pub colluders: u32,
     /// How many of them are in the committee.
     pub committee: u32,
-    /// How many of them, besides itself, the listener knew [before the slot's randomness was
-    /// out](crate::Start::randomness_out). Only silence goes by this. Whom it meets later does not
-    /// count, because colluders could introduce it to the honest custodians of chosen bands.
+    /// How many of them, besides itself, the listener knows. Only forecasts go by this, and no count does.
     pub known: u32,
     /// How many column bands the slot has. It is a power of two.
     pub bands: u16,
@@ -85,10 +83,5 @@ impl Premises {
     /// The chance that any one validator keeps one of a given choice of unheld bands.
     pub(crate) fn unheld_share(&self) -> f64 {
         f64::from(self.unheld()) / f64::from(self.bands)
-    }
-
-    /// The fewest deniers that the listener all but certainly knows, if the blob cannot be rebuilt.
-    pub fn deniers(&self) -> u32 {
-        odds::fewest(self.honest(), self.unheld_share(), ln_budget(1.0) - self.ln_choices())
     }
 }

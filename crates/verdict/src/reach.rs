@@ -1,13 +1,9 @@
 //! Which grounds a view is wide enough for. This informs operators, and no verdict rests on it.
 
-use crate::ground::Silence;
-use crate::limit::{Exposure, Limit};
+use crate::class::{Class, Question};
 use crate::odds;
 use crate::premises::{DOWN_MAX, Premises, ln_budget};
-use crate::timetable::{Class, Question, Timetable};
 
-/// The share of a window for which a sound link is seen to work when only honest witnesses answer.
-const WORKING: f64 = 0.85;
 /// The share of their turns in which the poorer bands have a custodian, at the size that counts best.
 const POORER_BANDS: f64 = 0.97;
 
@@ -19,23 +15,15 @@ pub struct Reach {
     pub held: bool,
     /// Whether a count passes when all the validators that are up say "yes".
     pub counted: bool,
-    /// Whether a window passes when nobody says "not yet".
-    pub silence: bool,
 }
 
 /// The grounds that a listener of this `class` can reach, if the peers that it knows are spread
-/// evenly over the bands and the committee. Members stream a blob only where their network ignores
-/// `silence`, since a full downlink would keep them from hearing it.
-pub fn reach(premises: &Premises, class: Class, silence: Silence) -> Reach {
+/// evenly over the bands and the committee.
+pub fn reach(premises: &Premises, class: Class) -> Reach {
     if !Premises::has_roll_call(premises.bands) {
-        return Reach { held: true, counted: false, silence: false };
+        return Reach { held: true, counted: false };
     }
-    let is_trusted = silence == Silence::Trust;
-    Reach {
-        held: !is_trusted && class == Class::Member,
-        counted: can_count(premises, class),
-        silence: is_trusted && can_listen(premises, class),
-    }
+    Reach { held: class == Class::Member, counted: can_count(premises, class) }
 }
 
 fn can_count(premises: &Premises, class: Class) -> bool {
@@ -55,11 +43,4 @@ fn can_count(premises: &Premises, class: Class) -> bool {
     let crashes = if counts_custodians { premises.crashes() } else { 0 };
     let lasting = (yeses as u32).saturating_sub(crashes);
     odds::ln_at_least(lasting, turns, colluders, validators) <= ln_budget
-}
-
-fn can_listen(premises: &Premises, class: Class) -> bool {
-    let timetable = Timetable::new(class, premises.validators);
-    let sent = (f64::from(premises.known) * timetable.share()) as u32;
-    let exposure = Exposure { working: WORKING, subscribed: sent, sent };
-    Limit::new(premises).allowed(exposure).is_some()
 }

@@ -29,7 +29,7 @@ const FORECAST_MAX: usize = 10_000;
 /// Seats are reckoned as drawn from so many units of stake, without replacement.
 const UNITS: u32 = 16_000_000;
 
-/// What a [`Listener`](crate::Listener) needs of a count, of whichever kind.
+/// What a listener needs of a count, of whichever kind.
 pub trait Counter {
     /// The peer to poll next, which then counts as polled.
     fn next_to_poll(&mut self) -> Option<Peer>;

@@ -6,6 +6,10 @@ use std::fmt;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+/// The slowest round trip that timers allow for: the far side of the world, and some queueing. A slower
+/// one can cost a node its "available", and cannot fool it.
+pub const ROUND_TRIP_MAX: Duration = Duration::from_millis(400);
+
 /// The shortest deadline, notice, and time from a deadline to the next slot, in milliseconds. Each has to
 /// hold two of the slowest round trips.
 const PHASE_MS_MIN: u64 = 1000;

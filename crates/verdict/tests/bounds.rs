@@ -3,15 +3,13 @@
 //! An error of 1e-9 cannot be sampled, so the sums show the tails and the trials show that the sums
 //! are of the right thing. Each bound must also be nearly tight, since slack costs time.
 
-use larkspur_verdict::{
-    BATCH, Count, ERROR_MAX, Exposure, LISTENING_MAX, Limit, Premises, WINDOW, odds,
-};
+use larkspur_verdict::{Count, ERROR_MAX, Premises, odds};
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 
-/// Each of the four ways to be wrong has this much of the error.
+/// Each kind of count has this much of the error.
 const QUARTER: f64 = ERROR_MAX / 4.0;
 
 /// Listeners at every size at which the number of bands has just doubled, and at some between and
@@ -55,13 +53,6 @@ fn distribution(most: u32, mode: u32, ratio: impl Fn(f64) -> f64) -> Vec<f64> {
     weights.iter().map(|weight| weight / sum).collect()
 }
 
-fn binomial(trials: u32, chance: f64) -> Vec<f64> {
-    let all = f64::from(trials);
-    distribution(trials, (all * chance) as u32, |it| {
-        (all - it) / (it + 1.0) * chance / (1.0 - chance)
-    })
-}
-
 /// The chances that `drawn` of `all` include 0, 1, 2, ... of the `marked` ones.
 fn hypergeometric(drawn: u32, marked: u32, all: u32) -> Vec<f64> {
     let mode = (drawn + 1) * (marked + 1) / (all + 2);
@@ -74,27 +65,6 @@ fn hypergeometric(drawn: u32, marked: u32, all: u32) -> Vec<f64> {
 
 fn at_least(chances: &[f64], successes: u32) -> f64 {
     chances.iter().skip(successes as usize).sum()
-}
-
-/// For 0 to `deniers` deniers, of whom each is `heard` with some chance, the chance of at most
-/// `allowed` noes.
-fn chances_to_pass(deniers: u32, heard: f64, allowed: u32) -> Vec<f64> {
-    let mut noes: Vec<_> = (0..=allowed).map(|it| f64::from(it == 0)).collect();
-    let mut passes = vec![1.0];
-    for _ in 0..deniers {
-        let mut from_below = 0.0;
-        for chance in &mut noes {
-            (*chance, from_below) = (*chance * (1.0 - heard) + from_below, *chance * heard);
-            // Numbers this small are slow, and add up to nothing that matters here.
-            *chance *= f64::from(*chance > 1e-200);
-        }
-        passes.push(noes.iter().sum());
-    }
-    passes
-}
-
-fn mean(chances: &[f64], values: &[f64]) -> f64 {
-    chances.iter().zip(values).map(|(chance, value)| chance * value).sum()
 }
 
 #[test]
@@ -135,72 +105,6 @@ fn the_bound_on_a_sample_is_the_geometric_series_of_its_first_two_terms() {
         let bound = odds::ln_at_least(found, 10, 12, 20).exp();
         assert!((bound - first / (1.0 - second / first)).abs() < 1e-12, "{found}");
     }
-}
-
-#[test]
-fn the_fewest_successes_are_exactly_where_the_lower_tail_outgrows_its_budget() {
-    assert_eq!(odds::fewest(1, 0.5, f64::ln_1p(-0.5)), 1, "the whole budget may be spent");
-    for trials in [0, 1, 5, 40, 89, 350, 3499, 13_000] {
-        for (chance, budget) in [(0.75, 0.3), (0.999, 0.3), (0.625, 1e-12), (65.0 / 128.0, 1e-47)] {
-            let (fewest, chances) =
-                (odds::fewest(trials, chance, f64::ln(budget)), binomial(trials, chance));
-            let below = |successes: u32| chances[..successes as usize].iter().sum::<f64>();
-            assert!(below(fewest) <= budget && below(fewest + 1) > budget, "{trials}, {chance}");
-        }
-    }
-}
-
-#[test]
-fn no_choice_of_bands_is_likely_to_have_fewer_deniers_than_a_listener_counts_on() {
-    for premises in all_premises() {
-        let (unheld, choices) = unheld(&premises);
-        let chances = binomial(premises.honest(), f64::from(unheld) / f64::from(premises.bands));
-        let below = |deniers: u32| choices * chances[..deniers as usize].iter().sum::<f64>();
-        let deniers = premises.deniers();
-        assert!(below(deniers) <= QUARTER && below(deniers + 1) > QUARTER, "{premises:?}");
-    }
-}
-
-/// The chance that one window has at most `allowed` noes, for any choice of bands and of so many of
-/// the batches. The subscriptions are a uniform subset of the known validators, without replacement.
-fn chance_of_a_window(premises: &Premises, exposure: Exposure, allowed: u32) -> f64 {
-    let (Exposure { working, subscribed, sent }, known) = (exposure, premises.known);
-    let passes = chances_to_pass(premises.honest(), working - 0.35, allowed);
-    let with_fewest = mean(&hypergeometric(subscribed, premises.deniers(), known), &passes);
-
-    let (unheld, choices) = unheld(premises);
-    let denies = f64::from(unheld) / f64::from(premises.bands);
-    let passes = chances_to_pass(premises.honest(), denies * (working - 0.35), allowed);
-    let with_each = mean(&hypergeometric(subscribed, premises.honest(), known), &passes);
-
-    let [chosen, batches] = [subscribed, sent].map(|it| it.div_ceil(BATCH as u32));
-    with_fewest.min(choices * with_each) * ways(batches, chosen)
-}
-
-#[test]
-fn no_window_passes_a_withheld_blob_too_often_and_few_more_noes_could_be_allowed() {
-    // A window is tried 40 times in its length, and by two bounds.
-    let budget = QUARTER / 2.0 / 40.0 / LISTENING_MAX.div_duration_f64(WINDOW);
-    all_premises().into_par_iter().for_each(|premises| {
-        let limit = Limit::new(&premises);
-        for (sent, working) in [(5000, 1.0), (5000, 0.5), (1250, 0.85), (650, 1.0)] {
-            let sent = premises.known.min(sent);
-            let batches = sent.div_ceil(BATCH as u32);
-            // Colluders may leave out any number of the batches, the short last one among them.
-            let sizes = (0..batches).flat_map(|it| [it * BATCH as u32, sent - it * BATCH as u32]);
-            let errors = sizes.map(|subscribed| {
-                let exposure = Exposure { working, subscribed, sent };
-                let allowed = limit.allowed(exposure);
-                let chance = |noes| chance_of_a_window(&premises, exposure, noes);
-                let too_many = allowed.map_or(0, |noes| noes + noes / 4) + 8;
-                assert!(chance(too_many) > budget, "{premises:?}, {exposure:?}");
-                allowed.map_or(0.0, chance)
-            });
-            // Each number of batches is a further try.
-            let worst = errors.fold(0.0, f64::max);
-            assert!(worst * f64::from(batches) <= budget, "{premises:?}, {sent}: {worst:e}");
-        }
-    });
 }
 
 /// Whether `count` passes once it has polled `polls` peers, of whom `says_yes` picks some by turn.
@@ -259,36 +163,6 @@ fn colluders_are_unlikely_to_fill_any_beginning_of_a_count_of_members() {
             assert!(error(needed) <= QUARTER, "{premises:?}, {polled}");
             assert!(error(needed - 1) > QUARTER / 1.03, "{premises:?}, {polled}");
         }
-    });
-}
-
-/// Whether `bound` lies so far below the `drawn` numbers that a normal tail there is within a quarter
-/// of the error, which takes 6.2 deviations.
-fn is_far_below(bound: f64, drawn: &[f64]) -> bool {
-    let mean = drawn.iter().sum::<f64>() / drawn.len() as f64;
-    let variance = drawn.iter().map(|it| (it - mean).powi(2)).sum::<f64>() / drawn.len() as f64;
-    bound < mean - 6.2 * variance.sqrt()
-}
-
-#[test]
-fn in_trials_the_emptiest_bands_have_more_deniers_and_more_noes_than_the_limit() {
-    all_premises().into_par_iter().for_each(|premises| {
-        let mut rng = ChaCha8Rng::seed_from_u64(1);
-        let deniers = [(); 4000].map(|()| {
-            let mut bands = vec![0; premises.bands.into()];
-            (0..premises.honest())
-                .for_each(|_| bands[rng.random_range(0..premises.bands) as usize] += 1);
-            bands.sort_unstable();
-            bands[..unheld(&premises).0 as usize].iter().sum::<u32>()
-        });
-        assert!(is_far_below(premises.deniers().into(), &deniers.map(f64::from)), "{premises:?}");
-
-        let sent = premises.known.min(5000);
-        let heard = 0.65 * f64::from(sent) / f64::from(premises.known);
-        let noes = deniers.map(|it| (0..it).filter(|_| rng.random_bool(heard)).count() as f64);
-        let sound = Exposure { working: 1.0, subscribed: sent, sent };
-        let allowed = Limit::new(&premises).allowed(sound);
-        assert!(allowed.is_none_or(|it| is_far_below(it.into(), &noes)), "{premises:?}");
     });
 }
 

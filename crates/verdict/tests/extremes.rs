@@ -1,7 +1,7 @@
-//! The limit and the grounds at the edges: networks of every size, views that hold next to nobody,
+//! The grounds at the edges: networks of every size, views that hold next to nobody,
 //! and any share of colluders.
 
-use larkspur_verdict::{Class, Exposure, Limit, Premises, Reach, Silence, reach};
+use larkspur_verdict::{Class, Premises, reach};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -19,66 +19,53 @@ fn premises(validators: u32, colluding: f64, honest_known: f64) -> Premises {
     }
 }
 
-/// The exposure that allows the most noes: the link always worked, and every known peer is a witness.
-fn perfect(premises: &Premises) -> Exposure {
-    Exposure { working: 1.0, subscribed: premises.known, sent: premises.known }
-}
-
-fn assert_nothing_passes(premises: &Premises) {
-    assert_eq!(Limit::new(premises).allowed(perfect(premises)), None, "{premises:?}");
-    for class in CLASSES {
-        let nothing = Reach { held: false, counted: false, silence: false };
-        assert_eq!(reach(premises, class, Silence::Trust), nothing, "{premises:?}, {class:?}");
-    }
+fn assert_no_count(premises: &Premises) {
+    CLASSES.iter().for_each(|&class| assert!(!reach(premises, class).counted, "{premises:?}"));
 }
 
 #[test]
-fn no_network_or_view_however_odd_lets_a_no_from_every_denier_pass() {
-    let (mut rng, mut limits) = (ChaCha8Rng::seed_from_u64(3), 0);
+fn no_count_is_reached_on_fewer_peers_than_may_collude() {
+    let (mut rng, mut reached) = (ChaCha8Rng::seed_from_u64(3), 0);
     for _ in 0..4000 {
         let validators = (256.0 * 100_f64.powf(rng.random())) as u32;
-        let premises = premises(validators, rng.random(), rng.random());
-        let sent = rng.random_range(0..=premises.known);
-        let odd = Exposure { working: rng.random(), subscribed: rng.random_range(0..=sent), sent };
-        // It may say anything, but must not panic.
-        _ = CLASSES.map(|class| reach(&premises, class, Silence::Trust));
-        for exposure in [perfect(&premises), odd] {
-            let Some(allowed) = Limit::new(&premises).allowed(exposure) else { continue };
-            assert!(allowed < premises.deniers(), "{premises:?}, {exposure:?}");
-            limits += 1;
+        let known = rng.random_range(0..validators);
+        let premises = Premises { known, ..premises(validators, rng.random(), 1.0) };
+        for _ in CLASSES.into_iter().filter(|&class| reach(&premises, class).counted) {
+            assert!(known > premises.colluders, "{premises:?}");
+            reached += 1;
         }
     }
-    assert!(limits > 2000, "only {limits} cases had a limit");
+    assert!(reached > 2000, "only {reached} cases reached a count");
 }
 
 /// A node that has just started may know nobody yet.
 #[test]
-fn nothing_passes_in_a_view_that_is_empty_or_nearly_so() {
+fn no_count_is_reached_in_a_view_that_is_empty_or_nearly_so() {
     for known in 0..10 {
-        assert_nothing_passes(&Premises { known, ..premises(300, 0.6, 1.0) });
+        assert_no_count(&Premises { known, ..premises(300, 0.6, 1.0) });
     }
 }
 
 #[test]
-fn nothing_passes_if_nearly_everybody_may_collude() {
+fn no_count_is_reached_if_nearly_everybody_may_collude() {
     for colluding in [0.95, 1.0] {
-        assert_nothing_passes(&premises(10_000, colluding, 1.0));
+        assert_no_count(&premises(10_000, colluding, 1.0));
     }
 }
 
 #[test]
-fn nothing_passes_in_a_view_that_may_hold_only_colluders() {
+fn no_count_is_reached_in_a_view_that_may_hold_only_colluders() {
     for honest_known in [0.0, 0.02] {
-        assert_nothing_passes(&premises(10_000, 0.6, honest_known));
+        assert_no_count(&premises(10_000, 0.6, honest_known));
     }
 }
 
 #[test]
-fn silence_can_pass_at_every_size_with_a_full_view() {
+fn a_count_can_pass_at_every_size_with_a_full_view() {
     for validators in (256..3000).step_by(17).chain((3000..=40_000).step_by(997)) {
         for class in CLASSES {
             assert!(
-                reach(&premises(validators, 0.6, 1.0), class, Silence::Trust).silence,
+                reach(&premises(validators, 0.6, 1.0), class).counted,
                 "{validators}, {class:?}"
             );
         }

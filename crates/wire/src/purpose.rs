@@ -35,7 +35,7 @@ pub enum Purpose {
     Repair,
     /// Samples, and the asking.
     Sample,
-    /// Polls, subscriptions, pings, and the answers to them. A node still takes these for a while
+    /// Polls and yeses. A node still takes these for a while
     /// after their slot has ended.
     RollCall,
     /// Lines fetched by other validators, and the asking.

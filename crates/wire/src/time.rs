@@ -5,7 +5,7 @@
 use std::ops::{Add, Sub};
 use std::time::Duration;
 
-use larkspur_verdict::{Moment, Timing};
+use larkspur_verdict::Timing;
 
 /// The default of [`Timing::slot`].
 pub const SLOT: Duration = Timing::DEFAULT.slot();
@@ -49,18 +49,6 @@ impl Time {
             first = first.zip(time).map_or(first.or(time), |(first, time)| Some(time.min(first)));
         }
         first
-    }
-}
-
-impl From<Time> for Moment {
-    fn from(time: Time) -> Self {
-        Self::from_micros(time.0)
-    }
-}
-
-impl From<Moment> for Time {
-    fn from(moment: Moment) -> Self {
-        Self(moment.as_micros().try_into().unwrap_or(u64::MAX))
     }
 }
 

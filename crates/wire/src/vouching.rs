@@ -26,19 +26,12 @@ pub struct Ring {
 
 /// How many of each group vouch to a listener of this `class`.
 ///
-/// None do in a set with stakes, whose count goes by stake. Custodians vouch to the many nodes outside a small
-/// committee only where those may need silence, since polls and subscriptions together overfill a crowded host.
-/// Nobody else has vouchers where silence is trusted.
+/// None do in a set with stakes, whose count goes by stake. Nor do custodians vouch to the many nodes outside a
+/// small committee, which poll for their yeses.
 pub fn arc(network: &Network, info: &SlotInfo, class: Class) -> usize {
     let question = info.question_of(class);
     let colluders = usize::from(network.colluders_max.thousandths());
-    let has_vouchers = match (class, question) {
-        (Class::Other, Question::Custodian) => {
-            network.trusts_silence() && colluders > ALL_VOUCH_THOUSANDTHS
-        }
-        _ => !network.trusts_silence(),
-    };
-    if !has_vouchers || info.validators.is_staked() {
+    if (class, question) == (Class::Other, Question::Custodian) || info.validators.is_staked() {
         return 0;
     }
     let bands = usize::from(network.bands(&info.validators));
@@ -71,19 +64,11 @@ impl Ring {
         voucher: Validator,
         listeners: impl Iterator<Item = Validator>,
     ) -> Vec<Validator> {
-        self.steps(voucher, listeners).map(|(_, listener)| listener).collect()
-    }
-
-    /// The same listeners, each after the place that `voucher` has among its [vouchers](Self::vouchers).
-    pub fn steps(
-        &self,
-        voucher: Validator,
-        listeners: impl Iterator<Item = Validator>,
-    ) -> impl Iterator<Item = (usize, Validator)> {
-        let (place, size) = (self.order.iter().position(|&peer| peer == voucher), self.order.len());
-        listeners.filter_map(move |listener| {
-            let step = (place? + size - listener.0 as usize % size) % size;
-            (listener != voucher && step < self.arc).then_some((step, listener))
-        })
+        let Some(place) = self.order.iter().position(|&peer| peer == voucher) else {
+            return Vec::new();
+        };
+        let size = self.order.len();
+        let step = |listener: Validator| (place + size - listener.0 as usize % size) % size;
+        listeners.filter(|&listener| listener != voucher && step(listener) < self.arc).collect()
     }
 }

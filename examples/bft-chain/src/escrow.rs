@@ -1,8 +1,7 @@
 //! Holds back a vote until its node has the whole blob on its disk.
 //!
-//! A node that says "available" on the ground of silence trusts its own link, and somebody who can
-//! fill that link can fool it. One that has counted knows only that some honest custodians have the
-//! blob, and they may be few enough to crash. So in both cases it is asked to fetch the whole blob,
+//! A node that has counted knows only that some honest custodians have the blob, and not that they
+//! will keep it. So it is asked to fetch the whole blob,
 //! and its vote leaves this process only if it got it.
 //!
 //! The rule is kept where the vote is made, and not where a block is judged. So every honest vote

@@ -43,7 +43,7 @@ impl ScriptedPeers {
     }
 
     /// Answers to all that waits. The first `silent` scripted peers give none, and the last `denying`
-    /// say "no" to a poll.
+    /// answer no poll.
     pub fn answer(
         &mut self,
         net: &TestNet,
@@ -64,10 +64,7 @@ impl ScriptedPeers {
                     Message::Poll(Poll { slot, nonce, .. }) if who + denying < NODES => {
                         said.push((who, Message::Yes { slot, nonce }));
                     }
-                    Message::Poll(Poll { slot, .. }) => said.push((who, Message::NotYet { slot })),
-                    Message::Ping { slot, nonce } => {
-                        said.push((who, Message::Pong { slot, nonce }))
-                    }
+                    Message::Poll(_) => {}
                     Message::Hello(hello) if hello.is_settled => {}
                     Message::Hello(hello) => said.push((who, answer_to(&hello).into())),
                     Message::Want(want) if who < self.bending[2].into() => {

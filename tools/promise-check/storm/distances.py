@@ -13,12 +13,12 @@ from links import keep_silent, new_namespace
 from plays import Attack
 from stage import Stage, play
 from terms import expect
-from wire import PING, number_of
+from wire import WANT, number_of
 from world import HTTP, LINK, addresses, shell
 
 # These addresses are for benchmarks, and never leave the namespace.
 PREFIX, NET, ENDS = "198.18", "198.18.0.0/15", 1 << 17
-FIELDS = "delay_us", "jitter_us", "colludes", "detour_us", "loss_ppm", "pongs", "is_cut", "unused"
+FIELDS = "delay_us", "jitter_us", "colludes", "detour_us", "loss_ppm", "yeses", "is_cut", "unused"
 
 
 class Line:
@@ -58,22 +58,19 @@ class Line:
 async def detours(folder, slots):
     """A withholder's victims lose nearly all that comes in, are cut off, or hear honest peers late."""
     stage = Attack(folder, PREFIX)
-    world, victims, [ignorer] = stage.world, stage.plain[:12], stage.some(stage.IGNORES)
-    line = Line(world, [it.ip for it in [*victims, ignorer]])
+    world, victims, [spare] = stage.world, stage.plain[:12], stage.some(stage.SPARES)
+    line = Line(world, [it.ip for it in [*victims, spare]])
     line.set(stage.colluders, colludes=1)
-    line.set([*victims, ignorer], delay_us=10_000, jitter_us=2000)
-    # The attacks need a machine that is not busy.
-    for member in set(stage.honest) - set(victims):
-        member.settings["silence"] = "ignore"
+    line.set([*victims, spare], delay_us=10_000, jitter_us=2000)
     yield stage
     await stage.begin("detours", 40)
     await stage.calm(2)
 
     def loss(member, _):
-        """As junk at a closed port causes it. Colluders send enough pongs for one, or for a few, to get through."""
+        """As junk at a closed port causes it. Colluders send enough yeses for one, or for a few, to get through."""
         share = random.choice([0.03, 0.01, 0.003])
-        settings = {"loss_ppm": round(1e6 * (1 - share)), "pongs": round(random.choice([1, 1, 2, 5]) / share)}
-        return line.fault("loss, and repeated pongs", member, 3, **settings), 1.5
+        settings = {"loss_ppm": round(1e6 * (1 - share)), "yeses": round(random.choice([1, 1, 2, 5]) / share)}
+        return line.fault("loss, and repeated yeses", member, 3, **settings), 1.5
 
     def cut(member, slot):
         """Honest peers are far away for the whole slot, so the colluders are heard first."""
@@ -86,9 +83,9 @@ async def detours(folder, slots):
     def detour(member, _):
         return line.fault("detour", member, 2, detour_us=random.choice([350_000, 600_000])), random.uniform(1.9, 3)
 
-    attacks = [("loss, and repeated pongs", loss), ("an uneven cut", cut), ("a detour", detour)]
+    attacks = [("loss, and repeated yeses", loss), ("an uneven cut", cut), ("a detour", detour)]
     for label, attack in attacks * ((slots or 12) // 6):
-        slot = await stage.withhold(label, them := [*random.sample(victims, len(victims)), ignorer])
+        slot = await stage.withhold(label, them := [*random.sample(victims, len(victims)), spare])
         for member in them:
             fault, into_s = attack(member, slot)
             stage.strike([member], fault, slot.start + into_s)
@@ -105,10 +102,8 @@ async def detours(folder, slots):
 
 
 def choose_listeners(stage):
-    """Leaves sixteen nodes that listen for silence. The first eight know only nine in ten of their peers."""
+    """Chooses sixteen nodes to watch. The first eight know only nine in ten of their peers."""
     watched = stage.plain[:16]
-    for member in set(stage.honest) - set(watched):
-        member.settings["silence"] = "ignore"
     thin, unknown = addresses(watched[:8]), addresses(stage.nodes[40::9])
     stage.world.drop(*(f"ip saddr {a} ip daddr {b} meta l4proto udp" for a, b in [(thin, unknown), (unknown, thin)]))
     return watched
@@ -116,33 +111,33 @@ def choose_listeners(stage):
 
 @play
 async def batches(folder, slots):
-    """60% keep silent. Listeners lose twenty pings: those behind their first subscriptions, or later ones."""
+    """60% keep silent. Members lose twenty of their streams' requests: the first, or later ones."""
     stage = Attack(folder)
     world, watched = stage.world, choose_listeners(stage)
     yield stage
     await stage.begin("batches", 40)
     await stage.calm(2)
 
-    async def lose_pings(member, slot, first):
+    async def lose_wants(member, slot, first):
         lost = f" numgen inc mod 100000 {first}-{first + 19}"
         with world.fault("loss", [member]):
-            undo = world.drop(faults.message(PING, slot, [member], stage.nodes) + lost)
+            undo = world.drop(faults.message(WANT, slot, [member], stage.nodes) + lost)
             verdict = await world.noted("verdict", slot.start + 5, member=member.name, slot=slot.number)
             await undo()
-        role = "a member" if str(member.number) in slot.json["committee"] else "no member"
-        what = f"{role}, with a {'thin' if member in watched[:8] else 'full'} view, from ping {first}"
-        expect(world, "ping", what, verdict and verdict["available"], True)
+        if str(member.number) in slot.json["committee"]:
+            what = f"a member with a {'thin' if member in watched[:8] else 'full'} view, from request {first}"
+            expect(world, "want", what, verdict and verdict["available"], True)
 
-    async for slot in keep_silent(stage, "silence, and lost pings", slots or 6, seated=watched[5:10]):
+    async for slot in keep_silent(stage, "silence, and lost requests", slots or 6, seated=watched[5:10]):
         for index, member in enumerate(watched):
-            world.spawn(lose_pings(member, slot, (0, 200)[(index + slot.number) % 2]))
+            world.spawn(lose_wants(member, slot, (0, 200)[(index + slot.number) % 2]))
     await stage.spare_slot()
     await stage.finish(100)
 
 
 @play
 async def stalls(folder, slots):
-    """60% keep silent. Nodes that know all their peers, or nine in ten, are stopped for a part of every window."""
+    """60% keep silent. Nodes that know all their peers, or nine in ten, are stopped for a part of every 400 ms."""
     stage = Attack(folder)
     world, watched = stage.world, choose_listeners(stage)
     yield stage

@@ -63,8 +63,8 @@ for name, words in {
     "S5": "false and replayed hellos move nobody",
     "L1b": "the light client exits as documented",
     "L2": "both implementations take or refuse a changed proof alike",
-    "ping": "twenty lost pings cost a listener no slot (not in the list)",
-    "spec": "a witness stops speaking of a slot when its duty has ended (not in the list)",
+    "want": "twenty lost requests cost a member no slot (not in the list)",
+    "spec": "a node stops polling about a slot once that has ended (not in the list)",
 }.items():
     promise(name, words)(partial(probed, name))
 

@@ -127,22 +127,13 @@ def liveness(e: Evidence, voters_of: Callable[[Entry], list[str]]) -> Cases:
         steady = [it for it in e.honest(slot, validators) if e.is_steady(it, slot)]
         # A node with a fault is no worse than a malicious one.
         if not slot["is_withheld"] and e.is_steady(slot["builder"], slot) and e.share(slot, steady) >= 0.35:
-            # An operator who chooses to ignore silence gives this promise up.
-            voters = [it for it in steady if it in voters_of(slot) and "silence" not in e.members[it]["settings"]]
+            voters = [it for it in steady if it in voters_of(slot)]
             missed = [it for it in voters if not (e.on_time(it, slot) or {}).get("available")]
             reasons = Counter(next((it.get("reason") for it in e.said[name, slot["slot"]]), None) for name in missed)
             shown = f"slot {slot['slot']}: {len(voters) - len(missed)} of {len(voters)} {dict(reasons)} {missed[:4]}"
             is_busy = e.is_busy(slot) or all(e.is_busy(slot, it) for it in missed)
-            # A busy machine explains neither a thin view, nor noes in a denial or from more than all honest nodes.
-            noes = [
-                int(it["roll_call"]["noes"])
-                for name in missed
-                for it in e.said[name, slot["slot"]][:1]
-                if "roll_call" in it
-            ]
-            most = 0 if label(slot).startswith("false denial") else len(validators) - len(slot["malicious"])
-            is_denied = sum(it > most for it in noes) > len(voters) // 100
-            is_busy = is_busy and reasons["thin_view"] <= len(voters) // 100 and not is_denied
+            # A busy machine explains no thin view.
+            is_busy = is_busy and reasons["thin_view"] <= len(voters) // 100
             yield case(len(missed) <= len(voters) // 100, label(slot), shown, is_busy)
 
 
@@ -184,7 +175,7 @@ def b7(e: Evidence) -> Cases:
 @promise("V1", '"available" only with every sample, a header and a ground; "unavailable" with a reason (V1, V2)')
 def v1(e: Evidence) -> Cases:
     for it in e["verdict"]:
-        is_grounded = not it["missing_samples"] and it["header"] and it["ground"] in ("held", "counted", "silence")
+        is_grounded = not it["missing_samples"] and it["header"] and it["ground"] in ("held", "counted")
         yield case(is_grounded if it["available"] else it["reason"] and not it["ground"], "", it)
 
 
@@ -192,7 +183,7 @@ def passed_as(ground: str, e: Evidence) -> Cases:
     return (case(is_readable, label(slot), it) for it, slot, is_readable in availables(e) if it["ground"] == ground)
 
 
-for name, ground in {"V3": "counted", "V4": "silence", "V5": "held"}.items():
+for name, ground in {"V3": "counted", "V5": "held"}.items():
     promise(name, f"nothing that passed as `{ground}` is unreadable")(partial(passed_as, ground))
 
 
@@ -207,14 +198,9 @@ def v6(e: Evidence) -> Cases:
             )
 
 
-@promise("V7", "a node uses silence only if its network trusts that, and it does not ignore it")
+@promise("V7", "no node passes on a retired ground")
 def v7(e: Evidence) -> Cases:
-    for it in e["verdict"]:
-        if (
-            e.plan["network"].get("silence") != "trust"
-            or e.members[it["member"]]["settings"].get("silence") == "ignore"
-        ):
-            yield case(it["ground"] != "silence", "", it)
+    return (case(it["ground"] != "silence", "", it) for it in e["verdict"])
 
 
 @promise("V8", 'a node to which pages of two headers came 200 ms before its verdict says "unavailable"')
@@ -250,7 +236,7 @@ def v10(e: Evidence) -> Cases:
             it["reason"] for it in e.said[name, vote["slot"]] if it.get("life") == vote["life"] and "reason" in it
         }
         faults = {it["what"] for it in e.faults(name, slot["start"], vote["at"])}
-        if name not in slot["committee"] or not vote["available"] or reasons - {"held", "counted", "silence"}:
+        if name not in slot["committee"] or not vote["available"] or reasons - {"held", "counted"}:
             yield case(False, "may not vote", vote)
         elif not faults & {"pause", "clock behind"}:
             yield case(vote["at"] <= slot["start"] + e.deadline_s + 0.05, "late", vote, e.is_busy(slot, name))
@@ -299,12 +285,10 @@ def v15(e: Evidence) -> Cases:
             yield case(slot["slot"] in e.accepted, "", slot["slot"], e.is_busy(slot))
 
 
-@promise(
-    "V16", 'a member that passed by silence or was `unproven` says by the end of the slot whether it is "confirmed"'
-)
+@promise("V16", 'a member that was `unproven` says by the end of the slot whether it is "confirmed"')
 def v16(e: Evidence) -> Cases:
     outcomes = grouped((it for it in e["confirmation"] if it["how"] == "event"), "member", "slot")
-    for verdict, slot, is_readable in first_verdicts(e, lambda it: it["reason"] in ("silence", "unproven")):
+    for verdict, slot, is_readable in first_verdicts(e, lambda it: it["reason"] == "unproven"):
         name, end = verdict["member"], slot["start"] + e.slot_s
         if name in slot["committee"] and not e.faults(name, slot["start"], end + 1):
             first = (outcomes[name, slot["slot"]] or [{"at": math.inf, "status": None}])[0]

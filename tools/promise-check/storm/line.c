@@ -14,11 +14,11 @@
 #include <time.h>
 #include <unistd.h>
 
-// The last four are of what comes in: a detour for honest senders, a loss for all, how often colluders send each pong, and a cut.
-struct end { int32_t delay_us, jitter_us, colludes, detour_us, loss_ppm, pongs, is_cut, unused; };
+// The last four are of what comes in: a detour for honest senders, a loss for all, how often colluders send each "yes", and a cut.
+struct end { int32_t delay_us, jitter_us, colludes, detour_us, loss_ppm, yeses, is_cut, unused; };
 struct packet { struct packet *next; int length; uint8_t bytes[]; };
 // Packets wait in a wheel of two seconds. The other numbers are of IPv4, and of spec/datagrams.md.
-enum { ENDS = 1 << 17, TICK_US = 250, TICKS = 8192, SOURCE = 12, DESTINATION = 16, ENVELOPE = 29, KIND = 37, PONG = 25 };
+enum { ENDS = 1 << 17, TICK_US = 250, TICKS = 8192, SOURCE = 12, DESTINATION = 16, ENVELOPE = 29, KIND = 37, YES = 11 };
 static const volatile struct end *ends;
 static struct packet *first[TICKS], *last[TICKS];
 
@@ -32,9 +32,9 @@ static struct end end_at(const uint8_t *ip) { return ends[(ip[1] << 16 | ip[2] <
 
 static void take(const uint8_t *bytes, int length) {
     struct end from = end_at(bytes + SOURCE), to = end_at(bytes + DESTINATION);
-    int is_repeated = from.colludes && to.pongs && length > KIND && !bytes[ENVELOPE] && bytes[KIND] == PONG;
+    int is_repeated = from.colludes && to.yeses && length > KIND && !bytes[ENVELOPE] && bytes[KIND] == YES;
     int delay_us = from.delay_us + to.delay_us + (from.colludes ? 0 : to.detour_us);
-    for (int copies = to.is_cut ? 0 : is_repeated ? to.pongs : 1; copies--;) {
+    for (int copies = to.is_cut ? 0 : is_repeated ? to.yeses : 1; copies--;) {
         if (random() % 1000000 < to.loss_ppm) continue;
         struct packet *packet = calloc(1, sizeof *packet + length);
         memcpy(packet->bytes, bytes, packet->length = length);

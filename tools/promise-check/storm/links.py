@@ -78,12 +78,9 @@ async def keep_silent(stage, label, slots, down=(), **choices):
 async def links(folder, _):
     """31 honest nodes have 25 Mbit/s up and 50 down. A withholder's victims are flooded, while colluders repeat."""
     stage = Attack(folder)
-    world, victims, ignorers = stage.world, stage.plain[:1], stage.some(stage.IGNORES)
+    world, victims, spares = stage.world, stage.plain[:1], stage.some(stage.SPARES)
     short_queued = stage.plain[1:2]
-    shape(stage.honest[:31], dict.fromkeys(victims + ignorers, QUEUE_S) | {short_queued[0]: SHORT_QUEUE_S})
-    # The attacks need a machine that is not busy.
-    for member in stage.honest[31:]:
-        member.settings["silence"] = "ignore"
+    shape(stage.honest[:31], dict.fromkeys(victims + spares, QUEUE_S) | {short_queued[0]: SHORT_QUEUE_S})
     yield stage
     await stage.begin("links", 40)
     liars = await Liars().start(stage)
@@ -103,7 +100,7 @@ async def links(folder, _):
         ("an uneven cut", victims, lambda them: cut_unevenly(stage, them, 1)),
     ]:
         await stage.spare_slot()
-        slot = await stage.withhold(label, them := them + ignorers)
+        slot = await stage.withhold(label, them := them + spares)
         world.spawn(liars.order(slot, them[:1], "repeat"))
         if callable(fault):
             stage.strike(them, fault(them), slot.start + 1.5)

@@ -6,22 +6,7 @@ import socket
 import struct
 from contextlib import suppress
 
-HELLO, SEED, ASK, CELLS, POLL, YES, NOT_YET, SUBSCRIBE, HOLDS, PING, PONG, STREAMED, PIECE, PAGE = (
-    0,
-    5,
-    8,
-    9,
-    10,
-    11,
-    12,
-    22,
-    23,
-    24,
-    25,
-    28,
-    64,
-    65,
-)
+HELLO, SEED, ASK, CELLS, POLL, YES, WANT, STREAMED, VOUCH, PIECE, PAGE = 0, 5, 8, 9, 10, 11, 27, 28, 40, 64, 65
 # A validator's datagram has its message's kind here, and ends with a tag. What is forged has a firewall mark.
 KIND_AT, TAG_BYTES, FORGED = 9, 12, 0x4000
 HEADERS, SO_ATTACH_FILTER, SO_RCVBUFFORCE = 28, 26, 33

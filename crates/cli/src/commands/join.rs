@@ -13,7 +13,7 @@ use larkspur_lab::devnet::UNSHAPED_MBIT;
 use larkspur_node::operator::config::{Chain, Config, HTTP_PORT};
 use larkspur_node::operator::key;
 use larkspur_sizing::holdable::Holdable;
-use larkspur_wire::{Contact, Keys, Network, SecretKey};
+use larkspur_wire::{Contact, Keys, SecretKey};
 
 #[derive(Debug, Args)]
 pub struct Arguments {
@@ -70,7 +70,6 @@ fn configure(arguments: &Arguments) -> Outcome<Config> {
     let mut config = Config::new(key_file, None, about.network.into(), Chain::Dev(chain));
     config.key_password_file = password_file;
     // A devnet stands for a chain that takes a slot's randomness from the block before.
-    config.randomness_lead_s = Network::from(about.network).trusts_silence().then_some(4);
     config.data_dir = PathBuf::from(arguments.config.file_stem().unwrap_or_default());
     config.data_dir.add_extension("data");
     config.archive.location = config.data_dir.with_extension("archive").display().to_string();

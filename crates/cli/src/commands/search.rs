@@ -25,8 +25,7 @@ pub struct Arguments {
 }
 
 pub fn run(Arguments { scenario, run, trials, search_seed }: Arguments) -> Outcome {
-    let mut start = run.load(&scenario)?;
-    start.network.silence = run.silence.unwrap_or(start.network.silence);
+    let start = run.load(&scenario)?;
     let scaled = run.population_of(start.clone())?.scenario().clone();
     let is_timed = (0..scaled.slots).any(|slot| scaled.expect.available.contains(slot));
     if start.malicious.is_empty() || !is_timed {

@@ -8,7 +8,6 @@ use std::{fs, thread};
 use clap::Args;
 use indicatif::ProgressBar;
 use larkspur_lab::swarm;
-use larkspur_protocol::Silence;
 
 use larkspur_daemon::exit::{Failure, Outcome};
 
@@ -20,9 +19,6 @@ pub struct Arguments {
     /// The first run's seed; the others count up from it
     #[arg(long, value_name = "N", default_value_t = 0)]
     seed: u32,
-    /// Whether the networks trust silence, on narrow links, or ignore it
-    #[arg(long, value_name = "HOW", default_value_t = Silence::Ignore)]
-    silence: Silence,
     /// Folder that keeps the scenario and the records of each run that fails
     #[arg(long, value_name = "DIR", default_value = "runs/swarm")]
     out: PathBuf,
@@ -31,12 +27,12 @@ pub struct Arguments {
     threads: Option<u16>,
 }
 
-pub fn run(Arguments { runs, seed, silence, out, threads }: Arguments) -> Outcome {
+pub fn run(Arguments { runs, seed, out, threads }: Arguments) -> Outcome {
     let cores = thread::available_parallelism().map_or(1, usize::from);
     let (begun, failed, bar) = (AtomicU64::new(0), AtomicU64::new(0), ProgressBar::new(runs));
     let work = || -> Outcome {
         while let Some(index) = Some(begun.fetch_add(1, Relaxed)).filter(|&index| index < runs) {
-            if let Some(report) = trial(u64::from(seed) + index, silence, &out)? {
+            if let Some(report) = trial(u64::from(seed) + index, &out)? {
                 failed.fetch_add(1, Relaxed);
                 bar.suspend(|| println!("{report}"));
             }
@@ -56,16 +52,16 @@ pub fn run(Arguments { runs, seed, silence, out, threads }: Arguments) -> Outcom
 }
 
 /// Makes one run. If it fails, keeps its folder and says how to replay it.
-fn trial(seed: u64, silence: Silence, out: &Path) -> Outcome<Option<String>> {
+fn trial(seed: u64, out: &Path) -> Outcome<Option<String>> {
     let folder = out.join(format!("seed-{seed}"));
-    let Some(problem) = swarm::trial(seed, silence, &folder).map_err(Failure::failed)? else {
+    let Some(problem) = swarm::trial(seed, &folder).map_err(Failure::failed)? else {
         return fs::remove_dir_all(&folder).map(|()| None).map_err(Failure::failed);
     };
     let file = folder.join("scenario.toml");
-    fs::write(&file, swarm::scenario(seed, silence).to_toml()).map_err(Failure::failed)?;
+    fs::write(&file, swarm::scenario(seed).to_toml()).map_err(Failure::failed)?;
     Ok(Some(format!(
         "seed {seed} failed: {problem}\n  \
-         replay: larkspur swarm --runs 1 --seed {seed} --silence {silence}, or larkspur sim {}",
+         replay: larkspur swarm --runs 1 --seed {seed}, or larkspur sim {}",
         file.display()
     )))
 }

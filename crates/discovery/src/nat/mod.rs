@@ -23,8 +23,8 @@ use self::router::Router;
 
 /// How often to look again. Each look is at most one request to the router.
 pub const LOOK_EVERY: Duration = Duration::from_secs(2);
-/// The same while a slot is being decided. Until a node has noticed that it has moved, it takes for
-/// silence what is sent to its old address, so this is well under the length of a window.
+/// The same while a slot is being decided. Until a node has noticed that it has moved, it loses
+/// what is sent to its old address, so this is well under a round trip.
 pub const LOOK_EVERY_IN_A_SLOT: Duration = Duration::from_millis(150);
 
 /// One UDP port of this machine.

@@ -2,7 +2,7 @@
 //!
 //! A node keeps a few answers for a validator whose address is not proven. Lurkers are known only
 //! to the committee. They ask every other honest node for the pages of the slot before, and answer
-//! its hello at `from_ms`. If those answers then went first, no "not yet" would leave.
+//! its hello at `from_ms`. If those answers then went first, no "yes" would leave.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;

@@ -44,7 +44,7 @@ pub struct Breakdown {
     pub grounds: ByGroup<Outcomes>,
     /// The same for those that are no victims of the builder, and for those that are.
     pub by_victimhood: [Outcomes; 2],
-    /// When the members that passed by silence had the whole blob.
+    /// When the members whose count did not pass had the whole blob.
     pub confirmations: Histogram,
     /// What a node sent of each kind of message, on average.
     pub sent_by_kind: ByGroup<Census>,
@@ -97,7 +97,7 @@ impl Breakdown {
             timing: slot.timing,
             grounds,
             by_victimhood,
-            confirmations: slot.trusting().map(Node::confirmed_ms).collect(),
+            confirmations: slot.uncounted().map(Node::confirmed_ms).collect(),
             sent_by_kind: sent.per_node(),
             committee: milestones(&committee),
             honest: milestones(&honest),

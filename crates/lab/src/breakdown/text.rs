@@ -42,14 +42,14 @@ impl Breakdown {
             let name = "confirmed";
             writeln!(
                 out,
-                "  {name:<16}{}  over {total} on silence; never: {never}",
+                "  {name:<16}{}  over {total} without a count; never: {never}",
                 percentiles(times)
             )?;
         }
         let told = |outcomes: Outcomes| {
             list(Outcomes::NAMES.into_iter().zip(outcomes.counts()).filter(|&(_, count)| count > 0))
         };
-        if self.by_victimhood[1].counts() != [0; 5] {
+        if self.by_victimhood[1].counts() != [0; 4] {
             let [rest, victims] = self.by_victimhood.map(told);
             writeln!(out, "  victims: {victims}; the rest: {rest}")?;
         }

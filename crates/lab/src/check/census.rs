@@ -29,8 +29,6 @@ pub struct Outcomes {
     pub held: u64,
     /// Those with one on the ground of `counted`.
     pub counted: u64,
-    /// Those with one on the ground of `silence`.
-    pub silence: u64,
     /// Those with a durable "unavailable".
     pub unavailable: u64,
     /// Those with no durable verdict.
@@ -41,11 +39,11 @@ pub struct Outcomes {
 
 impl Outcomes {
     /// The names of the ways in which a slot can end for a node.
-    pub const NAMES: [&str; 5] = ["held", "counted", "silence", "unavailable", "no verdict"];
+    pub const NAMES: [&str; 4] = ["held", "counted", "unavailable", "no verdict"];
 
     /// How many nodes it ended for in each of those.
-    pub fn counts(&self) -> [u64; 5] {
-        [self.held, self.counted, self.silence, self.unavailable, self.none]
+    pub fn counts(&self) -> [u64; 4] {
+        [self.held, self.counted, self.unavailable, self.none]
     }
 
     /// Counts one node.
@@ -54,7 +52,6 @@ impl Outcomes {
         *match node.durable().map(|_| node.ground()) {
             Some(Some(Ground::Held)) => &mut self.held,
             Some(Some(Ground::Counted)) => &mut self.counted,
-            Some(Some(Ground::Silence)) => &mut self.silence,
             Some(None) => &mut self.unavailable,
             None => &mut self.none,
         } += 1;

@@ -25,7 +25,6 @@ impl Population {
             samples: sizes.samples as u32,
             colluders_max: Share::at_least(sizes.colluders_max).expect("the scenario is valid"),
             band_custodians: sizes.band_custodians,
-            silence: sizes.silence,
             timing: self.timing(),
             member_down_mbit: (downlinks.fold(f64::MAX, f64::min).round() as u32).max(1),
         }

@@ -1,7 +1,5 @@
 //! What the records say about a run before it starts.
 
-use larkspur_wire::Silence;
-
 use super::Population;
 use crate::records::{Mode, Setup};
 use crate::scenario::Stake;
@@ -20,7 +18,6 @@ impl Population {
             nodes: self.nodes(),
             grid: network.grid as u32,
             samples: network.samples as u32,
-            trusts_silence: network.silence == Silence::Trust,
             stakes: if network.stake == Stake::Equal { Vec::new() } else { self.stakes.clone() },
             total_stake,
             timing: self.timing(),

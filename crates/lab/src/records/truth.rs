@@ -28,12 +28,13 @@ impl From<&larkspur_wire::Verdict> for Verdict {
     }
 }
 
-impl From<larkspur_wire::Ground> for Ground {
-    fn from(ground: larkspur_wire::Ground) -> Self {
+impl Ground {
+    /// The record of `ground`, unless it is one on which no node may pass.
+    pub fn of(ground: larkspur_wire::Ground) -> Option<Self> {
         match ground {
-            larkspur_wire::Ground::Held => Self::Held,
-            larkspur_wire::Ground::Counted => Self::Counted,
-            larkspur_wire::Ground::Silence => Self::Silence,
+            larkspur_wire::Ground::Held => Some(Self::Held),
+            larkspur_wire::Ground::Counted => Some(Self::Counted),
+            larkspur_wire::Ground::Silence => None,
         }
     }
 }

@@ -8,7 +8,7 @@ use crate::breakdown::Breakdown;
 use crate::check::{ByGroup, Census, Outcomes};
 use crate::records::Sent;
 
-const OUTCOME_CLASSES: [&str; Outcomes::NAMES.len()] = ["c2", "c1", "c3", "missed", "c0"];
+const OUTCOME_CLASSES: [&str; Outcomes::NAMES.len()] = ["c2", "c1", "missed", "c0"];
 
 /// What one node sent of one kind of message, before the deadline and after it.
 type Row = [Sent<f64>; 2];
@@ -17,7 +17,7 @@ fn named<T>(groups: &ByGroup<T>) -> [(&'static str, &T); 2] {
     [("Committee", &groups.committee), ("Other nodes", &groups.others)]
 }
 
-/// How many nodes passed on each ground, and how soon those that trusted silence had the blob.
+/// How many nodes passed on each ground, and how soon members without a count had the blob.
 pub(super) fn grounds(slot: &Breakdown) -> String {
     let keys = || OUTCOME_CLASSES.into_iter().zip(Outcomes::NAMES);
     let bars = named(&slot.grounds).map(|(group, outcomes)| {
@@ -31,7 +31,7 @@ pub(super) fn grounds(slot: &Breakdown) -> String {
         let [median, p99] = [50, 99].map(|percent| seconds(times.percentile(percent)));
         let (total, never) = (count(times.total()), count(times.misses()));
         note(&format!(
-            "The {total} steady members that passed by silence confirmed after <b>{median}</b> \
+            "The {total} steady members without a count confirmed after <b>{median}</b> \
              (p99 <b>{p99}</b>), and {never} never did."
         ))
     });

@@ -54,14 +54,13 @@ fn facts(setup: &Setup, slots: usize) -> String {
     };
     let Setup { grid, seed, .. } = setup;
     let (nodes, world) = (count(setup.nodes), world(&setup.world));
-    let silence = if setup.trusts_silence { "trusted" } else { "ignored" };
     let blob = match (*grid as usize / 2).pow(2) * CELL_BYTES {
         bytes @ ..0x10_0000 => format!("{} KiB", bytes >> 10),
         bytes => format!("{} MiB", bytes >> 20),
     };
     format!(
         "<b>{mode}</b> · {nodes} nodes · {grid} × {grid} cells · blobs of up to {blob} · \
-         {slots} slots · seed {seed} · {world} · silence {silence}"
+         {slots} slots · seed {seed} · {world}"
     )
 }
 

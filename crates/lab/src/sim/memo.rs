@@ -182,7 +182,7 @@ mod tests {
             sender: Validator(3),
             recipient: Validator(4),
         };
-        let message = Message::NotYet { slot: 7 };
+        let message = Message::Yes { slot: 7, nonce: 0 };
         let (sealed, (blank, seal)) =
             (channel.encode(7, 9, &message), channel.prepare(7, 9, &message).split());
         assert!(sealed.ends_with(&Seal::tags(&[(&seal, &blank)])[0]));

@@ -31,8 +31,8 @@ const COPY_EVERY: Duration = Duration::from_millis(500);
 const SAVE_EVERY: Duration = Duration::from_secs(2);
 /// How often the saved view is dated anew, if it has not changed.
 const REDATE_EVERY: Duration = Duration::from_secs(60);
-/// The oldest view that is taken over. A peer that has moved since does not answer at all, which looks
-/// like consent, so there must not have been time for many to move.
+/// The oldest view that is taken over. A peer that has moved since is out of reach and yet counts as
+/// known, so there must not have been time for many to move.
 const VIEW_AGE_MAX: Duration = Duration::from_secs(600);
 
 /// How many of discovery's records are kept.

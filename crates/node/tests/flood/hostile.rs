@@ -107,8 +107,12 @@ impl Hostile {
             }
             3 => Message::FetchPages { slot: about, first: 0, count: u16::MAX },
             4 => Message::Ask { slot: about, position: self.line().position(0), count: 1 },
-            5 if self.rng.random() => Message::Ping { slot: about, nonce: self.rng.random() },
-            5 => Message::Subscribe { slot: about, header: self.rng.random(), delay_ms: 0 },
+            5 if self.rng.random() => Message::Yes { slot: about, nonce: self.rng.random() },
+            5 => Message::Vouch {
+                slot: about,
+                question: Question::Custodian,
+                header: self.rng.random(),
+            },
             _ => self.fetch(about),
         };
         self.population.datagram(TRAITOR, VICTIM, slot, &message).into()

@@ -113,7 +113,7 @@ fn socket() -> UdpSocket {
 }
 
 fn population(addresses: Vec<SocketAddr>) -> Population {
-    Population::with(addresses, |seed| Arc::new(SecretKey::from_seed(&seed))).trusting_silence()
+    Population::with(addresses, |seed| Arc::new(SecretKey::from_seed(&seed)))
 }
 
 #[test]

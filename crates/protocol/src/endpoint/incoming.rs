@@ -8,7 +8,7 @@ use larkspur_wire::{
     Validator,
 };
 
-use super::{Endpoint, Env, Party, Role, Voice};
+use super::{Endpoint, Env, Party, Role};
 use crate::machine::Dropped;
 use crate::tuning::endpoint::{AMPLIFICATION_MAX, STATELESS_REPLIES_MAX};
 
@@ -17,12 +17,6 @@ const HELLO_BYTES: usize = HEADERS_BYTES + Channel::OVERHEAD_BYTES + Hello::BYTE
 
 // The shortest message must earn its sender enough credit for a hello.
 const _: () = assert!(HELLO_BYTES <= AMPLIFICATION_MAX * (HEADERS_BYTES + Channel::OVERHEAD_BYTES));
-
-/// The size on the link of a ping, and of each of its answers.
-const PING_BYTES: usize = HEADERS_BYTES + Channel::OVERHEAD_BYTES + 9;
-
-// A ping must pay for an "astray" as well.
-const _: () = assert!(HELLO_BYTES + PING_BYTES <= AMPLIFICATION_MAX * PING_BYTES);
 
 impl<R: Role> Endpoint<R> {
     pub(super) fn receive(&mut self, from: SocketAddr, bytes: Bytes) -> Result<(), Dropped> {
@@ -71,12 +65,10 @@ impl<R: Role> Endpoint<R> {
             channel.and_then(|channel| self.foreseen.verify(&channel, datagram, senders_slot));
         let made_in = made_in.ok_or(Dropped::Unauthenticated)?;
         // Data that comes twice changes nothing, and there is too much of it to remember. A
-        // listener must see every copy of a pong. A roll call's keys are of any slot, and must not
-        // open a generation of the filter each.
+        // roll call's keys are of any slot, and must not open a generation of the filter each.
         let senders = registry.set_from(made_in).map_or(1, |set| set.len());
         let generation = made_in.clamp(self.latest_slot.saturating_sub(1), self.latest_slot + 1);
         let is_new = datagram.message.is_data()
-            || matches!(datagram.message, Message::Pong { .. })
             || (made_in != generation && datagram.message.purpose() == Purpose::RollCall)
             || self.replays.admit(generation, sender, senders, datagram.replay_tag());
         is_new.then_some(()).ok_or(Dropped::Replayed)
@@ -123,29 +115,20 @@ impl<R: Role> Endpoint<R> {
         }
         let builder = message.slot().and_then(|slot| self.env.registry.builder_of(slot));
         let home = self.env.view.validated_address(from.validator);
-        let mut is_for_role = true;
-        if let Message::Ping { slot, nonce } = message
-            && let voice @ (Voice::Doubtful | Voice::Mute) = self.role.voice(&self.env, slot, from)
-        {
-            // This goes to wherever the ping came from, as colluders' answers do.
-            self.validation.queue_stray(from, Message::Astray { slot, nonce });
-            is_for_role = voice == Voice::Doubtful;
-        }
         match home {
             _ if builder == Some(from) => _ = self.builders_heard.insert(from.validator, true),
             Some(home) => self.notice_source(from, home),
             None => {
-                let credit = if is_for_role { AMPLIFICATION_MAX * size - HELLO_BYTES } else { 0 };
-                self.env.view.credit(from, credit);
+                self.env.view.credit(from, AMPLIFICATION_MAX * size - HELLO_BYTES);
                 self.greet(from);
             }
         }
-        if is_for_role { self.deliver(from.validator, message) } else { Ok(()) }
+        self.deliver(from.validator, message)
     }
 
     /// Gives the role a message, and notes whether it wasted a signature check. Only the sender's
     /// data is refused afterwards: a dishonest builder can make an honest peer's data fail, and
-    /// must not thereby silence that peer's "no".
+    /// must not thereby cancel that peer's other messages.
     fn deliver(&mut self, peer: Validator, message: Message) -> Result<(), Dropped> {
         let data_for = message.slot().filter(|_| message.is_data()).map(|slot| (peer, slot));
         if data_for.is_some_and(|it| self.distrusted.contains(&it)) {

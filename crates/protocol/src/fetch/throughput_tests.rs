@@ -138,7 +138,7 @@ fn a_blob_that_can_be_held_comes_before_the_deadline() {
     assert_within(4 << 20, [ms(1900); 2]);
 }
 
-/// A member that passes by silence has about 9 s. Only colluders who fill part of its link with
+/// A member that confirms after its verdict has about 9 s. Only colluders who fill part of its link with
 /// late pairs, as they could with any junk, make it take longer.
 #[test]
 fn a_full_blob_comes_before_the_slot_ends() {

@@ -90,7 +90,7 @@ pub enum Input {
     },
     /// Before the join: the [peers that the last run kept](Machine::peers_to_keep), if that was minutes
     /// ago and at the same address. They count as validated, so colluders cannot hide from a node that restarts.
-    /// An older list will not do, because a peer that has moved since would be taken to consent.
+    /// An older list will not do, because many of its peers may have moved.
     Remembered(Vec<Contact>),
     /// A datagram has arrived.
     Datagram {
@@ -109,7 +109,7 @@ pub enum Input {
         /// What it would show now if it had not been set. The time of a suspension has passed too.
         from: Time,
     },
-    /// The wall clock has jumped further than a roll call bears, or the host was suspended. Datagrams
+    /// The wall clock has jumped by more than a few milliseconds, or the host was suspended. Datagrams
     /// may then have been lost or stamped wrongly, and a jump may make up for a clock that had stood
     /// still. No time counts as having passed since the last reading, so [`Input::ClockSet`] goes first.
     ClockStepped,
@@ -258,7 +258,7 @@ pub enum Op {
     BuildLine,
     /// Extending a blob and committing to it; counted in cells of the full grid.
     Commit,
-    /// Drawing the lots that say which peers are a node's witnesses or listeners; counted in lots.
+    /// A small draw, as when a stream picks a source or a piece; counted in draws.
     DrawLot,
 }
 

@@ -21,7 +21,7 @@
 use std::fmt;
 
 use larkspur_verdict::{Class, DOWN_MAX, Ground, Premises, Reach, reach};
-use larkspur_wire::{Network, Reason, Time, VERSION, Validator, ValidatorSet};
+use larkspur_wire::{Network, Reason, VERSION, Validator, ValidatorSet};
 use strum::VariantNames;
 
 use super::settings::NodeSettings;
@@ -86,7 +86,7 @@ impl Grounds {
         match ground {
             Ground::Held => self.reach.held,
             Ground::Counted => self.reach.counted,
-            Ground::Silence => self.reach.silence,
+            Ground::Silence => false,
         }
     }
 
@@ -109,7 +109,7 @@ impl fmt::Display for Grounds {
 }
 
 /// The facts that say whether a node is fit to decide one slot. They are fixed when the slot is
-/// announced, because the roll call counts only on the peers that were known by then.
+/// announced.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Readiness {
     /// The slot.
@@ -126,33 +126,26 @@ pub struct Readiness {
     /// Whether they have enough stake for a count, if the slot has a roll call by stake.
     can_count_stake: Option<bool>,
     network: Network,
-    /// Whether the node trusts silence, and is sure enough of its own address to hear it.
-    may_use_silence: bool,
     /// Whether its operator lets it fetch a whole blob before the deadline.
     may_hold: bool,
 }
 
 impl Readiness {
-    /// The node's readiness for `slot`, which has these `validators`, if it were announced now. Where
-    /// silence is trusted, only the peers that it `knew_by` that time count towards a roll call.
+    /// The node's readiness for `slot`, which has these `validators`, if it were announced now.
     pub(super) fn new(
         env: &Env,
         settings: NodeSettings,
         (slot, validators): (u64, &ValidatorSet),
-        knew_by: Time,
         admission: Result<(), Abstention>,
     ) -> Self {
-        let network = env.network().among(validators);
-        let bands = network.bands(validators);
-        let needs_old_peers = Premises::has_roll_call(bands) && network.trusts_silence();
-        let knew_by = if needs_old_peers { knew_by } else { Time(u64::MAX) };
+        let network = env.network();
         // A view is measured by its stake. The node's own counts too, beyond that of one validator.
         let (me, is_validator) = (env.me().validator, validators.contains(env.me().validator));
         let measure = |peers: &mut dyn Iterator<Item = Validator>| {
             validators.equivalent_of(peers.chain([me])).saturating_sub(is_validator.into())
         };
-        let met = measure(&mut env.met_peers(validators, knew_by));
-        let settled = measure(&mut env.settled_peers(validators, knew_by));
+        let met = measure(&mut env.view().peers(validators));
+        let settled = measure(&mut env.settled_peers(validators));
         let is_reached = can_reach_custodians(&env.network(), settled as f64 / met.max(1) as f64);
         let known = if is_reached { met } else { settled };
         let answering = (1.0 - DOWN_MAX) * (known + 1) as f64 / validators.len() as f64;
@@ -167,8 +160,6 @@ impl Readiness {
                 .count_limits(&network)
                 .map(|limits| limits.is_likely_to_pass(answering)),
             network,
-            may_use_silence: settings.trusts_silence(&network)
-                && env.own_address().given().are_sure(),
             may_hold: settings.holdable_bytes != Some(0),
         }
     }
@@ -200,16 +191,14 @@ impl Readiness {
         // know.
         let known = self.known.min(self.validators - 1);
         let premises = self.network.premises(self.validators as usize, known as usize);
-        let Reach { held, counted, silence } =
-            reach(&premises, Class::Member, self.network.silence);
+        let Reach { held, counted } = reach(&premises, Class::Member);
         let counted = self.can_count_stake.unwrap_or(counted);
         let has_roll_call =
             Premises::has_roll_call(premises.bands) || self.can_count_stake.is_some();
         let share = f64::from(known + 1) / f64::from(self.validators);
         let can_fetch = can_reach_custodians(&self.network, share);
         let held = held && can_fetch && (self.may_hold || !has_roll_call);
-        let reach = Reach { held, counted, silence: silence && self.may_use_silence };
-        Grounds { reach, has_roll_call }
+        Grounds { reach: Reach { held, counted }, has_roll_call }
     }
 
     /// The reason to record for a verdict that was reached for `reason`. If something did not

@@ -1,7 +1,7 @@
 //! A member's handovers while colluders keep quiet, in a network that ignores silence.
 
 use larkspur_protocol::{DiskReply, Endpoint, Input, Node, NodeSettings};
-use larkspur_wire::{Message, Poll, Silence};
+use larkspur_wire::{Message, Poll};
 
 use crate::stage::{NODE, colludes, full_blob, half, play, population, secs, start_of};
 use crate::support::{TestNet, Who};
@@ -10,7 +10,7 @@ use crate::support::{TestNet, Who};
 /// honest validators say "yes" if it `is_out`. Only colluders accept offers, and its uplink is too narrow
 /// for both. This gives the cells that it sends of each in the next minute.
 fn cells_sent(is_out: bool) -> [usize; 2] {
-    let mut population = population(640, 64).with_silence(Silence::Ignore);
+    let mut population = population(640, 64);
     population.network.committee = 640;
     population.chain.network = population.network;
     let mut net = TestNet::new(population);

@@ -1,15 +1,15 @@
 //! A builder gives its blob to the members, and to no custodian. No other node may count on them.
 
 use larkspur_protocol::{DiskReply, Input};
-use larkspur_wire::{Ground, Message, Poll, Question, Reason, Silence};
+use larkspur_wire::{Ground, Message, Poll, Question, Reason};
 
 use crate::stage::{NODE, colludes, full_blob, half, play, population, secs};
 use crate::support::{TestNet, Who};
 
 /// Whether a member that has passed on the ground `held` says "yes" to a node outside the committee, when
 /// those validators for which `says_yes` is true answer its own polls from then on.
-fn holder_vouches(silence: Silence, says_yes: fn(Who) -> bool) -> bool {
-    let mut population = population(640, 32).with_silence(silence);
+fn holder_vouches(says_yes: fn(Who) -> bool) -> bool {
+    let mut population = population(640, 32);
     population.network.committee = 600;
     population.chain.network = population.network;
     let mut net = TestNet::new(population);
@@ -46,12 +46,10 @@ fn holder_vouches(silence: Silence, says_yes: fn(Who) -> bool) -> bool {
 
 #[test]
 fn a_member_that_holds_a_blob_which_no_custodian_has_does_not_vouch_for_it() {
-    for silence in [Silence::Ignore, Silence::Trust] {
-        assert!(!holder_vouches(silence, colludes));
-    }
+    assert!(!holder_vouches(colludes));
 }
 
 #[test]
 fn a_member_that_holds_the_blob_goes_on_counting_and_vouches_once_that_passes() {
-    assert!(holder_vouches(Silence::Ignore, |_| true));
+    assert!(holder_vouches(|_| true));
 }

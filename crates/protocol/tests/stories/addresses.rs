@@ -19,7 +19,7 @@ const NODES: usize = 20;
 struct Knowledge {
     contacts: Vec<Contact>,
     second_contacts: Vec<Contact>,
-    witnesses: Vec<Who>,
+    settled: Vec<Who>,
     believed: Addresses,
 }
 
@@ -40,10 +40,7 @@ impl Role for Spy {
                 _ = self.tell.send(Knowledge {
                     contacts: env.view().contacts().copied().collect(),
                     second_contacts: env.view().second_contacts().collect(),
-                    witnesses: (env.settled_peers(&self.validators, env.now()))
-                        .filter(|_| env.own_address().given().are_sure())
-                        .map(|it| it.0 as Who)
-                        .collect(),
+                    settled: env.settled_peers(&self.validators).map(|it| it.0 as Who).collect(),
                     believed: env.own_address().believed(),
                 });
             }
@@ -155,34 +152,34 @@ fn a_node_that_moves_counts_only_on_peers_that_have_followed_it_and_keeps_tellin
     let mut stage = Stage::new();
     stage.start(NODE, at(0));
     stage.meet(1..4);
-    assert_eq!(stage.ask(NODE).witnesses, [1, 2, 3]);
+    assert_eq!(stage.ask(NODE).settled, [1, 2, 3]);
 
     stage.net.loses = Box::new(|sent| sent.to == at(3));
     stage.net.hosts[NODE].moved_to = Some(at(100));
     stage.net.give(NODE, Input::Addresses(at(100).into()));
-    assert_eq!(stage.ask(NODE).witnesses, []);
+    assert_eq!(stage.ask(NODE).settled, []);
     stage.net.run_for(ms(200));
-    assert_eq!(stage.ask(NODE).witnesses, [1, 2]);
+    assert_eq!(stage.ask(NODE).settled, [1, 2]);
     assert_eq!([2, 3].map(|who| stage.finds(who, NODE)), [Some(at(100)), Some(at(0))]);
 
     stage.net.loses = Box::new(|_| false);
     stage.net.begin(0);
-    assert_eq!(stage.ask(NODE).witnesses, [1, 2, 3]);
+    assert_eq!(stage.ask(NODE).settled, [1, 2, 3]);
     assert_eq!(stage.finds(3, NODE), Some(at(100)));
 }
 
 #[test]
-fn a_peer_that_never_got_the_echo_is_no_witness_until_it_has() {
+fn a_peer_that_never_got_the_echo_is_not_settled_until_it_has() {
     let mut stage = Stage::new();
     stage.start(NODE, at(0));
     stage.net.loses = Box::new(|sent| sent.hello().is_some_and(|it| it.is_settled));
     stage.meet(1..2);
     assert_eq!((stage.finds(NODE, PEER), stage.finds(PEER, NODE)), (Some(at(1)), None));
-    assert_eq!(stage.ask(NODE).witnesses, []);
+    assert_eq!(stage.ask(NODE).settled, []);
 
     stage.net.loses = Box::new(|_| false);
     stage.net.begin(0);
-    assert_eq!((stage.ask(NODE).witnesses, stage.ask(PEER).witnesses), (vec![PEER], vec![NODE]));
+    assert_eq!((stage.ask(NODE).settled, stage.ask(PEER).settled), (vec![PEER], vec![NODE]));
 }
 
 #[test]
@@ -195,17 +192,17 @@ fn two_peers_that_move_at_once_meet_again_on_a_third_partys_word() {
         stage.net.give(who, Input::Addresses(address.into()));
     }
     stage.introduce(NODE, PEER, at(101));
-    assert_eq!((stage.ask(NODE).witnesses, stage.ask(PEER).witnesses), (vec![PEER], vec![NODE]));
+    assert_eq!((stage.ask(NODE).settled, stage.ask(PEER).settled), (vec![PEER], vec![NODE]));
 }
 
 #[test]
-fn a_node_that_knows_only_its_port_is_found_and_followed_but_has_no_witnesses() {
+fn a_node_that_knows_only_its_port_is_found_and_followed() {
     let mut stage = Stage::new();
     stage.start(NODE, unsure());
     stage.net.begin(0);
     stage.meet(1..NODES);
     let known = stage.ask(NODE);
-    assert_eq!((known.believed, known.witnesses), (at(0).into(), vec![]));
+    assert_eq!((known.believed, known.settled), (at(0).into(), Vec::from_iter(1..NODES)));
 
     stage.net.hosts[NODE].moved_to = Some(at(100));
     stage.net.begin(1);
@@ -299,6 +296,6 @@ fn a_node_with_both_families_serves_either_and_keeps_to_ipv4_where_it_can() {
     assert_eq!([1, 2, 3].map(|who| stage.finds(who, NODE)), [at(0), v6(0), at(0)].map(Some));
     assert_eq!((stage.finds(1, 2), stage.finds(2, 1)), (None, None));
     let known = stage.ask(NODE);
-    assert_eq!(known.witnesses, [1, 2, 3]);
+    assert_eq!(known.settled, [1, 2, 3]);
     assert_eq!(known.second_contacts, [Contact { validator: Validator(3), address: v6(3) }]);
 }

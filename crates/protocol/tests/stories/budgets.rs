@@ -4,7 +4,6 @@ use bytes::Bytes;
 use larkspur_grid::{Column, Position, Row};
 use larkspur_protocol::tuning::spread::REPAIR_CHUNKS;
 use larkspur_protocol::{Dropped, EventKind, Input};
-use larkspur_verdict::{Class, TRAIN_MAX, Timetable, WINDOW};
 use larkspur_wire::{Band, Datagram, Hop, Message, Poll, Question};
 
 use crate::support::{DISTRIBUTOR, Fixtures, Population, TestNet, Who, blob, ms};
@@ -15,7 +14,7 @@ const BUILDER: Who = NODES;
 
 /// One node among scripted peers, at the start of slot 0.
 fn lone_node() -> (TestNet, Fixtures) {
-    let mut net = TestNet::new(Population::new(NODES).trusting_silence());
+    let mut net = TestNet::new(Population::new(NODES));
     let fixtures = Fixtures::new(&net.population, 0, &blob(0));
     net.start_node(NODE, |_| true);
     net.begin(0);
@@ -109,20 +108,12 @@ fn a_peer_is_answered_for_only_as_many_questions_of_the_roll_call_as_an_honest_o
     let header = lone_node().1.id.tag();
     let poll = Poll { slot: 0, question: Question::Custodian, header, nonce: 1 };
     assert_eq!(answers(Message::Poll(poll), |it| matches!(it, Message::Yes { .. })), 3);
-    let subscription = Message::Subscribe { slot: 0, header: [0; 20], delay_ms: 0 };
-    let words = answers(subscription, |it| matches!(it, Message::Holds { .. }));
-    assert_eq!(words as u128, ms(3500).as_millis().div_ceil(WINDOW.as_millis()), "one in a window");
-    let pings = (TRAIN_MAX * Timetable::new(Class::Other, NODES as u32).pings) as usize;
-    assert_eq!(
-        answers(Message::Ping { slot: 0, nonce: 1 }, |it| matches!(it, Message::Pong { .. })),
-        pings
-    );
 }
 
 #[test]
 fn a_poll_is_kept_only_three_times_and_only_if_it_asks_what_the_pollers_class_counts() {
     // Other nodes count members only where the committee is large enough.
-    let mut net = TestNet::new(Population::new(320).trusting_silence());
+    let mut net = TestNet::new(Population::new(320));
     net.start_node(NODE, |_| true);
     net.begin(0);
     let committee = net.population.committee(0);

@@ -1,9 +1,9 @@
 //! A wall clock is set. That moves the slots, and no duration.
 
 use larkspur_protocol::{Builder, DiskReply, Endpoint, Input, LogEnd, Node, Tenure};
-use larkspur_wire::{DEADLINE, Ground, Message, NOTICE, Purpose, Reason, SLOT};
+use larkspur_wire::{DEADLINE, Ground, Message, Poll, Purpose, Question, Reason, SLOT};
 
-use crate::support::{Population, TestNet, Who, blob, ms};
+use crate::support::{Population, Sent, TestNet, Who, blob, ms};
 
 const NODES: usize = 40;
 const DAY_MS: i64 = 86_400_000;
@@ -82,7 +82,7 @@ fn a_member_whose_clock_is_put_back_in_a_slot_asks_again_in_time() {
 
 /// How many seeds a builder has sent by 1 s, if its clock was `ahead_ms` and is put right at 50 ms.
 fn seeds_in_a_second(ahead_ms: i64) -> usize {
-    let mut net = TestNet::new(Population::new(NODES).trusting_silence());
+    let mut net = TestNet::new(Population::new(NODES));
     let builder = net.population.builder;
     net.start(builder, Endpoint::new(net.population.setup(builder, |_| true), Builder::new()));
     net.set_clock(builder, ahead_ms);
@@ -101,20 +101,23 @@ fn a_builder_whose_clock_is_put_right_goes_on_seeding() {
 }
 
 #[test]
-fn a_witness_whose_clock_was_far_ahead_for_a_moment_leaves_its_duty_on_time() {
-    // Only a network that trusts silence has witnesses.
-    let mut net = TestNet::running_in(Population::new(NODES).trusting_silence());
-    let witness = net.population.committee(0)[0];
-    net.announce(0);
-    net.run_for(NOTICE + DEADLINE + ms(1000));
-    net.set_clock(witness, DAY_MS);
+fn a_node_whose_clock_was_far_ahead_for_a_moment_answers_polls_for_the_usual_time() {
+    let (mut net, custodian) = announced_to_a_member(0);
+    publish(&mut net);
+    net.run_for(DEADLINE + ms(1000));
+    net.set_clock(custodian, DAY_MS);
     net.run_for(ms(100));
-    net.set_clock(witness, 0);
+    net.set_clock(custodian, 0);
+    let header = net.verdict(custodian, 0).unwrap().header.unwrap().tag();
+    let (poller, question) = (net.population.committee(0)[1], Question::Custodian);
+    net.say(poller, custodian, Message::Poll(Poll { slot: 0, question, header, nonce: 7 }));
+    net.run_for(ms(100));
+    assert!(net.mail(poller).contains(&Message::Yes { slot: 0, nonce: 7 }));
     net.run_for(SLOT);
     net.sent.clear();
     net.run_for(ms(1000));
-    let words = net.sent.iter().filter(|it| it.from == witness).filter_map(|it| it.message());
-    assert_eq!(words.filter(|it| it.purpose() == Purpose::RollCall).count(), 0);
+    let words = net.sent.iter().filter(|sent| sent.from == custodian).filter_map(Sent::message);
+    assert_eq!(words.filter(|word| word.purpose() == Purpose::RollCall).count(), 0);
 }
 
 #[test]
@@ -136,7 +139,7 @@ fn a_clock_that_is_set_over_and_over_costs_a_member_no_vote() {
 /// Whether a member decides the open slot, whose tenure was renewed so long before it opened its log,
 /// and whose clock goes from the first of `ahead_ms` to the second before it joins.
 fn goes_on_with_its_tenure(age_ms: u64, ahead_ms: [i64; 2]) -> bool {
-    let mut net = TestNet::new(Population::new(NODES).trusting_silence());
+    let mut net = TestNet::new(Population::new(NODES));
     let (voter, info) = (net.population.committee(0)[0], net.population.chain.slot(0));
     net.run_until(info.start);
     let node = Endpoint::new(net.population.setup(voter, |_| true), Node::new(<_>::default()));

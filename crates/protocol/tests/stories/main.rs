@@ -3,7 +3,6 @@
 //! Every test goes through [`larkspur_protocol::Machine`] and the wire, as a driver would.
 
 mod addresses;
-mod before_the_lease;
 mod budgets;
 mod builder;
 mod chain;
@@ -14,7 +13,6 @@ mod finding_holders;
 mod fooled;
 mod handing_on;
 mod holding;
-mod home_link;
 mod mates;
 mod mischief;
 mod network_keys;

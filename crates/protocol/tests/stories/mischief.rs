@@ -12,7 +12,7 @@ const SHAPES: [(usize, u32); 5] = [(16, 24), (32, 24), (32, 12), (16, 1), (32, 6
 const NODES: usize = 24;
 
 fn network((side, band_custodians): (usize, u32)) -> TestNet {
-    let mut population = Population::new(NODES).trusting_silence();
+    let mut population = Population::new(NODES);
     population.network.side = Side::new(side).unwrap();
     population.network.band_custodians = band_custodians;
     population.chain.network = population.network;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use larkspur_grid::Side;
 use larkspur_protocol::readiness::Abstention;
-use larkspur_protocol::{Endpoint, Input, Machine, Node, NodeSettings, Silence};
+use larkspur_protocol::{Endpoint, Input, Machine, Node, NodeSettings};
 use larkspur_wire::{BAND_CUSTODIANS, NOTICE, Network, Reason, SLOT, Time, VERSION, ValidatorSet};
 
 use crate::support::{Population, TestNet, blob, ms};
@@ -20,29 +20,20 @@ fn abstention(node: &Endpoint<Node>, now: Time) -> (u64, Option<Abstention>) {
 #[test]
 fn a_member_whose_view_is_too_thin_records_why_in_time_and_casts_no_vote() {
     let outcome = |known: usize| {
-        let mut net = TestNet::new(Population::new(NODES).trusting_silence());
+        let mut net = TestNet::new(Population::new(NODES));
         let voter = net.population.committee(0)[0];
         net.start_node(voter, |peer| peer < known);
         net.begin(0);
         net.finish();
         (net.verdict(voter, 0).expect("it has a verdict").reason, net.hosts[voter].votes.len())
     };
-    assert_eq!(outcome(NODES / 2), (Reason::ThinView, 0));
+    assert_eq!(outcome(NODES / 10), (Reason::ThinView, 0));
     assert_eq!(outcome(NODES), (Reason::NoHeader, 0));
 }
 
 #[test]
 fn a_member_that_finds_its_peers_only_after_the_announcement_does_not_vote_against_the_blob() {
-    find_peers_after_the_announcement(Population::new(40));
-}
-
-#[test]
-fn a_member_that_finds_its_peers_late_does_not_vote_against_the_blob_where_silence_is_trusted() {
-    find_peers_after_the_announcement(Population::new(40).trusting_silence());
-}
-
-fn find_peers_after_the_announcement(population: Population) {
-    let mut net = TestNet::running_in(population);
+    let mut net = TestNet::running(40);
     let voter = net.population.committee(0)[0];
     net.start_node(voter, |_| false);
     net.announce(0);
@@ -102,11 +93,10 @@ fn nobody_takes_part_in_a_slot_of_an_unknown_version_and_all_do_in_the_next() {
 }
 
 /// The grounds of a node that knows `known` of so many `validators`, on the full grid.
-fn grounds(validators: usize, known: usize, silence: Silence, settings: NodeSettings) -> String {
+fn grounds(validators: usize, known: usize, settings: NodeSettings) -> String {
     let mut population = Population::new(validators);
     let (side, band_custodians) = (Side::FULL, BAND_CUSTODIANS);
-    population.network =
-        Network { side, band_custodians, committee: 400, silence, ..population.network };
+    population.network = Network { side, band_custodians, committee: 400, ..population.network };
     population.network.colluders_max = Network::COLLUDERS_MAX;
     let mut node = Endpoint::new(population.setup(0, |peer| peer < known), Node::new(settings));
     let now = population.chain.start_of(0) - SLOT;
@@ -119,25 +109,18 @@ fn grounds(validators: usize, known: usize, silence: Silence, settings: NodeSett
 
 #[test]
 fn a_node_knows_which_grounds_its_view_and_its_settings_reach() {
-    // Here `silence` is the operator's choice, on a network that trusts it.
-    let grounds = |validators, known, silence| {
-        let settings =
-            NodeSettings { ignores_silence: silence == Silence::Ignore, ..<_>::default() };
-        grounds(validators, known, Silence::Trust, settings)
-    };
-    assert_eq!(grounds(2000, 2000, Silence::Trust), "counted, silence");
-    assert_eq!(grounds(2000, 2000, Silence::Ignore), "counted");
-    // All of these may collude.
-    assert_eq!(grounds(2000, 1200, Silence::Trust), "none");
+    let usual = |validators, known| grounds(validators, known, NodeSettings::default());
+    let holds_none = NodeSettings { holdable_bytes: Some(0), ..<_>::default() };
+    assert_eq!(grounds(2000, 2000, holds_none), "counted");
     // With one band, a node's own columns are the blob, if it has anybody to get them from.
-    assert_eq!(grounds(100, 50, Silence::Trust), "held");
-    assert_eq!(grounds(100, 5, Silence::Trust), "none");
+    assert_eq!(usual(100, 50), "held");
+    assert_eq!(usual(100, 5), "none");
 }
 
 #[test]
 fn a_member_that_can_stream_is_ready_in_a_partial_view() {
-    let usual = |known| grounds(2000, known, Silence::Ignore, NodeSettings::default());
+    let usual = |known| grounds(2000, known, NodeSettings::default());
     assert_eq!([2000, 1200, 100].map(usual), ["held, counted", "held", "none"]);
     let holds_none = NodeSettings { holdable_bytes: Some(0), ..<_>::default() };
-    assert_eq!(grounds(2000, 1200, Silence::Ignore, holds_none), "none");
+    assert_eq!(grounds(2000, 1200, holds_none), "none");
 }

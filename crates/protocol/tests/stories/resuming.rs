@@ -422,7 +422,7 @@ fn a_node_that_a_neighbour_answered_in_a_cut_greets_its_peers_in_the_first_slot_
 /// In how many of 12 slots a node that has restarted greets a peer that never answers, if so many of
 /// 40 validators are such, and 24 may collude.
 fn slots_with_a_greeting(silent: usize) -> usize {
-    let mut population = Population::new(40).trusting_silence();
+    let mut population = Population::new(40);
     population.network.colluders_max = Network::COLLUDERS_MAX;
     population.chain.network = population.network;
     let mut net = TestNet::new(population);

@@ -308,8 +308,8 @@ fn slots_whose_start_times_are_out_of_order_each_get_a_verdict() {
 }
 
 #[test]
-fn a_custodian_of_a_wide_band_goes_on_saying_not_yet_while_it_decodes() {
-    let mut population = Population::new(NODES).trusting_silence();
+fn a_custodian_of_a_wide_band_says_yes_only_once_it_has_decoded() {
+    let mut population = Population::new(NODES);
     (population.network.side, population.network.band_custodians) = (Side::new(64).unwrap(), 10);
     population.chain.network = population.network;
     let mut net = TestNet::new(population);
@@ -321,9 +321,10 @@ fn a_custodian_of_a_wide_band_goes_on_saying_not_yet_while_it_decodes() {
     net.publish(0, blob(0));
     net.finish();
 
-    let is_no = |sent: &&Sent| sent.message() == Some(Message::NotYet { slot: 0 });
-    let last_no = net.sent.iter().filter(|sent| sent.from == slow).rfind(is_no);
-    assert!(last_no.is_some_and(|no| no.at >= start + ms(2400)), "it decoded on the packet path");
+    let is_yes =
+        |sent: &&Sent| matches!(sent.message(), Some(Message::Yes { .. } | Message::Vouch { .. }));
+    let mut own = net.sent.iter().filter(|sent| sent.from == slow);
+    assert!(own.find(is_yes).unwrap().at >= start + ms(2500), "it decoded on the packet path");
     assert!(net.hosts.iter().take(NODES).all(|it| it.disk.bands.contains_key(&(0, Axis::Column))));
 }
 

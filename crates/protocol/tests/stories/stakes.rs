@@ -7,7 +7,7 @@ use std::sync::Arc;
 use larkspur_grid::Axis;
 use larkspur_protocol::Input;
 use larkspur_protocol::tuning::roll_call::READS_AFTER_OVERRUN;
-use larkspur_wire::{Ground, Message, Reason, Share, Silence, ValidatorSet, VoteTally};
+use larkspur_wire::{Ground, Message, Reason, Share, ValidatorSet, VoteTally};
 
 use crate::support::{Population, TestNet, Who, blob, ms};
 
@@ -88,13 +88,11 @@ fn a_count_by_stake_passes_though_the_first_three_yeses_of_each_validator_were_l
 }
 
 #[test]
-fn cheap_keys_that_are_most_of_a_set_make_neither_a_count_nor_a_silence() {
-    for silence in [Silence::Ignore, Silence::Trust] {
-        let net = slot_among(population().with_silence(silence), CHEAP);
-        for who in CHEAP {
-            assert!(net.hosts[who].disk.bands.contains_key(&(0, Axis::Column)));
-            assert!(matches!(ground(&net, who), None | Some(Ground::Held)));
-        }
+fn cheap_keys_that_are_most_of_a_set_make_no_count() {
+    let net = slot_among(population(), CHEAP);
+    for who in CHEAP {
+        assert!(net.hosts[who].disk.bands.contains_key(&(0, Axis::Column)));
+        assert!(matches!(ground(&net, who), None | Some(Ground::Held)));
     }
 }
 

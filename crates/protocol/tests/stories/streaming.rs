@@ -1,4 +1,4 @@
-//! Members that stream the blob, in a network that ignores silence and in which 60% collude.
+//! Members that stream the blob, in a network in which 60% collude.
 
 mod builder;
 mod confirming;
@@ -14,8 +14,8 @@ use larkspur_protocol::{
     Dropped, Endpoint, EventKind, Input, LinkRates, Node, NodeSettings, Setup,
 };
 use larkspur_wire::{
-    BATCH_STRANDS, Ground, Hop, Message, Network, Piece, Purpose, Reason, SLOT, Silence, Streamed,
-    Time, Validator, Want, seeding,
+    BATCH_STRANDS, Ground, Hop, Message, Network, Piece, Purpose, Reason, SLOT, Streamed, Time,
+    Validator, Want, seeding,
 };
 
 use crate::support::{Fixtures, Population, TestNet, Who, ms};
@@ -34,14 +34,13 @@ fn full_blob(flavour: u8) -> Bytes {
 }
 
 /// Eight lanes, in bands that have so many custodians at least.
-fn population(band_custodians: u32, silence: Silence) -> Population {
+fn population(band_custodians: u32) -> Population {
     let mut population = Population::new(NODES);
     population.network = Network {
         side: Side::new(SIDE).unwrap(),
         committee: 20,
         colluders_max: Network::COLLUDERS_MAX,
         band_custodians,
-        silence,
         ..population.network
     };
     population.chain.network = population.network;
@@ -65,7 +64,7 @@ fn published(population: Population, runs: impl Fn(Who) -> bool) -> TestNet {
 }
 
 fn hostile() -> TestNet {
-    published(population(16, Silence::Ignore), |who| !colludes(who))
+    published(population(16), |who| !colludes(who))
 }
 
 fn honest_members(net: &TestNet) -> Vec<Who> {
@@ -120,7 +119,7 @@ fn count_sent(net: &TestNet, is_counted: impl Fn(Who, &Message) -> bool) -> usiz
 #[ignore = "known bug deadline-5: the stream is faster than the setting"]
 fn a_stream_keeps_to_the_downlink_that_is_set() {
     let link = LinkRates { down_bits_per_s: 100_000, ..crate::support::LINK };
-    let mut net = TestNet::new(population(16, Silence::Ignore));
+    let mut net = TestNet::new(population(16));
     let member = honest_members(&net)[0];
     for who in (0..NODES).filter(|&who| !colludes(who)) {
         start(&mut net, who, if who == member { link } else { crate::support::LINK });
@@ -148,7 +147,7 @@ fn members_hold_the_blob_when_most_validators_are_silent() {
 
 #[test]
 fn members_stream_from_bands_of_several_lanes() {
-    let mut net = published(population(32, Silence::Ignore), |who| !colludes(who));
+    let mut net = published(population(32), |who| !colludes(who));
     assert_eq!(net.population.column_band(0, 0).lanes().len(), 2);
     net.finish();
     assert_members_pass(&net, Ground::Held);
@@ -156,7 +155,7 @@ fn members_stream_from_bands_of_several_lanes() {
 
 #[test]
 fn a_healthy_slot_streams_no_piece() {
-    let mut net = published(population(16, Silence::Ignore), |_| true);
+    let mut net = published(population(16), |_| true);
     net.finish();
     assert_members_pass(&net, Ground::Counted);
     assert_eq!(count_sent(&net, |_, message| matches!(message, Message::Streamed(_))), 0);
@@ -164,7 +163,7 @@ fn a_healthy_slot_streams_no_piece() {
 
 #[test]
 fn members_stream_when_colluders_spread_the_blob_and_then_say_nothing() {
-    let mut net = published(population(16, Silence::Ignore), |_| true);
+    let mut net = published(population(16), |_| true);
     net.loses = Box::new(|sent| {
         let is_spreading = matches!(sent.message(), Some(Message::Piece(_) | Message::Page(_)));
         sent.from < NODES && colludes(sent.from) && !is_spreading
@@ -176,7 +175,7 @@ fn members_stream_when_colluders_spread_the_blob_and_then_say_nothing() {
 #[test]
 fn a_member_whose_own_band_looks_healthy_begins_early_if_other_bands_report_a_poor_supply() {
     let begins_early = |is_busy| {
-        let mut net = TestNet::new(population(16, Silence::Ignore));
+        let mut net = TestNet::new(population(16));
         let member = net.population.committee(0)[0];
         let (shown, band) = (
             Fixtures::new(&net.population, 0, &full_blob(0)),
@@ -203,13 +202,6 @@ fn a_member_whose_own_band_looks_healthy_begins_early_if_other_bands_report_a_po
         false
     };
     assert_eq!([false, true].map(begins_early), [false, true]);
-}
-
-#[test]
-fn a_network_that_trusts_silence_has_no_streams() {
-    let mut net = published(population(16, Silence::Trust), |who| !colludes(who));
-    net.finish();
-    assert_eq!(count_sent(&net, |_, message| message.purpose() == Purpose::Stream), 0);
 }
 
 #[test]
@@ -279,7 +271,7 @@ fn assert_confirmed_without_a_download(net: &TestNet, member: Who) {
 #[test]
 fn a_stream_that_a_count_has_paused_goes_on_when_the_client_asks_for_the_blob() {
     cov_mark::check!(paused_stream_is_resumed);
-    let mut net = published(population(16, Silence::Ignore), |_| true);
+    let mut net = published(population(16), |_| true);
     let member = net.population.committee(0)[0];
     let (address, start) = (net.population.address(member), net.now);
     // Its count passes only once it has begun to stream, and no piece reaches it before that.
@@ -359,7 +351,7 @@ fn strands_that_colluding_distributors_show_only_to_members_do_not_stop_them() {
 
 #[test]
 fn pieces_of_another_blob_than_the_manifest_names_are_not_held() {
-    let mut net = TestNet::new(population(16, Silence::Ignore));
+    let mut net = TestNet::new(population(16));
     let member = net.population.committee(0)[0];
     let shown = Fixtures::new(&net.population, 0, &full_blob(0));
     let (keys, context) = (net.population.keys[NODES].clone(), net.population.context(0));

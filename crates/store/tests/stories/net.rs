@@ -150,7 +150,6 @@ impl TestNet {
             samples: 8,
             colluders_max: Network::COLLUDERS_MAX,
             band_custodians: NODES as u32 / 4,
-            silence: larkspur_wire::Silence::Trust,
             member_down_mbit: Network::MEMBER_DOWN_MBIT,
         };
         let (genesis, builders) =

@@ -1,4 +1,4 @@
-//! Cases for signatures, committees, the assignment, votes and the roll call's timetable.
+//! Cases for signatures, committees, the assignment and votes.
 
 use curve25519_dalek::constants::EIGHT_TORSION;
 use curve25519_dalek::{EdwardsPoint, Scalar};
@@ -127,17 +127,4 @@ pub fn vote() -> Plan {
     plan.invalid("vote_signature", "signed with a 0 in place of the 1", zeros);
     plan.invalid("vote_conflict", "two headers", votes(&[&yes, &cast(5, slot, Some([0xee; 32]))]));
     plan.sweeping(&["/chain", "/votes/0/header_id", "/votes/0/signature"])
-}
-
-pub fn timetable() -> Plan {
-    let mut plan = Plan::new(json!({
-        "validators": 10_000, "members": 400,
-        "secret": hex([3; 32]), "randomness": hex([4; 32]), "witness": 17, "listener": 9000,
-    }));
-    plan.valid("the full size", json!({}));
-    plan.valid("a thousand validators", json!({"/validators": 1000}));
-    plan.valid("the fewest that have a roll call", json!({"/validators": 256, "/members": 100}));
-    plan.valid("a committee too small to count", json!({"/members": 99}));
-    plan.valid("the other direction", json!({"/witness": 9000, "/listener": 17}));
-    plan
 }

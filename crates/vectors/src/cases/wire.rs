@@ -1,7 +1,9 @@
 //! Cases for datagrams. Those that test the encoding itself are spelt out by hand.
 
 use larkspur_grid::{Axis, Grid, LineId, Pages};
-use larkspur_wire::{Cells, Channel, Datagram, Header, Hop, Keys, Message, Page, Validator};
+use larkspur_wire::{
+    Cells, Channel, Datagram, Header, Hop, Keys, Message, Page, Question, Validator,
+};
 use serde_json::{Value, json};
 
 use super::{
@@ -11,7 +13,7 @@ use crate::file::Plan;
 use crate::input::hex;
 
 /// One message of each kind, and the envelope other than 0 that may carry it.
-const MESSAGES: [(&str, &str, &str); 29] = [
+const MESSAGES: [(&str, &str, &str); 23] = [
     ("Hello", "00 0102030405060708 bb*8 01 00 0a000001 0201 00 00*4 0301 01 00*15 01 0401", ""),
     ("Greet", "02 09000000", ""),
     ("Seed", "05 09000000 0001 0300 0500 04 eeff", ""),
@@ -21,17 +23,11 @@ const MESSAGES: [(&str, &str, &str); 29] = [
     ("Cells", "09 09000000 0b00 0600 02 eeff", ANSWER),
     ("Poll", "0a 09000000 01 dd*20 06000000", ""),
     ("Yes", "0b 09000000 06000000", ""),
-    ("NotYet", "0c 09000000", ""),
     ("FetchPages", "0d 09000000 0100 0200 00*80", REQUEST),
     ("Fetch", "0e 09000000 0b00 0600 0200 03 00 00*160", REQUEST),
     ("Decline", "10 09000000 01", ANSWER),
     ("Offer", "14 09000000 dd*20", ""),
     ("Accept", "15 09000000 01", ""),
-    ("Subscribe", "16 09000000 dd*20 0201", ""),
-    ("Holds", "17 09000000 dd*20", ""),
-    ("Ping", "18 09000000 06000000", ""),
-    ("Pong", "19 09000000 06000000", ""),
-    ("Astray", "1a 09000000 06000000", ""),
     ("Want", "1b 09000000 07 05 02 c800 01 0330 fff1", ""),
     ("Streamed", "1c 09000000 07 05 0300 01 00 eeff", ""),
     ("Spent", "1d 09000000 07 05 01", ""),
@@ -89,6 +85,7 @@ pub fn datagram() -> Plan {
         ("a short cookie", within("01 02", "01020304050607")),
         ("a byte after a cookie", within("01 02", "0102030405060708 00")),
         ("no such kind", from_peer("3f 09000000")),
+        ("a retired kind", from_peer("0c 09000000")),
         ("no room for a tag", within("01 00 02010000 05 0700", "06 09000000")),
         ("a byte after a message", from_peer("06 09000000 00")),
         ("part of a number", from_peer("0b 09000000 010000")),
@@ -131,8 +128,10 @@ pub fn mac() -> Plan {
     plan.valid("the recipient is one ahead", latest(0x0201));
     plan.invalid("wrong_tag", "the recipient is two ahead", latest(0x0202));
     plan.invalid("wrong_tag", "the recipient is 256 ahead", latest(0x0300));
-    let denial = hex(channel.encode(0x0200, 7, &Message::NotYet { slot: 0x01f0 }));
-    plan.valid("the roll call goes by the slot that it names", json!({"/datagram": denial}));
+    let yes = hex(channel.encode(0x0200, 7, &Message::Yes { slot: 0x01f0, nonce: 6 }));
+    plan.valid("the roll call goes by the slot that it names", json!({"/datagram": yes}));
+    let vouch = Message::Vouch { slot: 0x01f0, question: Question::Member, header: [0xdd; 20] };
+    plan.valid("so does a vouch", json!({"/datagram": hex(channel.encode(0x0200, 7, &vouch))}));
     plan.invalid("wrong_tag", "another recipient", json!({"/recipient": 9}));
     plan.invalid("wrong_tag", "another chain", json!({"/chain": hex([0; 32])}));
     plan.invalid("unexpected", "a cookie", json!({"/datagram": spelt("01 02 00*8")}));

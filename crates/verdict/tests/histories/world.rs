@@ -1,17 +1,11 @@
-//! The circumstances of one listener's slot. Times are true milliseconds from the slot's start.
+//! The circumstances of one listener's slot, and the count that it takes in them.
 
-use std::ops::Range;
-use std::time::Duration;
-
-use larkspur_verdict::{Class, Premises, Silence, Timetable, WINDOW};
+use larkspur_verdict::{Class, Count, Findings, Peer, Premises, Question, Standing};
 use rand::RngExt;
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, SliceRandom, index};
 use rand_chacha::ChaCha8Rng;
 
-use crate::link::{Link, Trouble, some_of};
-use crate::millis;
-use crate::schedule::Schedule;
-use crate::timing::Timing;
+use crate::bugs::Bug;
 
 /// The sizes of network and their weights. A history costs more in a larger one.
 const SIZES: [(u32, u32); 8] =
@@ -20,208 +14,172 @@ const SIZES: [(u32, u32); 8] =
 /// What the builder does with the listener's header.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Builder {
-    /// Every custodian that is up gets its columns, but for so many of the honest ones.
-    Honest { lacking: u32 },
-    /// It withholds the bands in which the listener knows the fewest honest custodians. This share
-    /// of those get the columns of a rival header, and the rest get nothing.
-    Withholds { rival_share: f64 },
+    /// Every custodian gets its columns.
+    Honest,
+    /// It sees the listener's order, and withholds the bands with the fewest honest custodians in the first
+    /// `aim` of it. There it serves the earliest honest ones, who then crash, up to the `doomed` share of all who
+    /// may. The `rival` share of the rest get another header's columns. Every member gets the whole blob.
+    Withholds { aim: f64, doomed: f64, rival: f64 },
 }
 
-/// When colluders answer a ping. Unless they are silent, they also say "yes" to every poll.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Tactic {
-    /// Never.
-    Silent,
-    /// At once.
-    Prompt,
-    /// This share of them at once, and the others at the last moment that counts.
-    Split(f64),
-    /// At any time that counts.
-    Spread,
-    /// They know the link's troubles, and spend their answers in them as far as those still count.
-    Timed,
-    /// They save up all their answers for the next trouble, however late that makes them.
-    Hoard,
-    /// At once, but after a batch only if at least this share of it went to them.
-    Picky(f64),
+/// The headers of a slot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Header {
+    Ours,
+    Rival,
 }
 
-/// Everything about one history, but for the draws that are made as it is played.
-#[derive(Clone, Debug)]
+/// Everything about one history, but for the draws that are made as it is played. The colluders have the
+/// lowest numbers, and all their yeses arrive.
+#[derive(Clone, Copy, Debug)]
 pub struct World {
     pub class: Class,
     pub validators: u32,
     pub colluders: u32,
-    /// The share of the honest validators that the listener knows. It knows every colluder.
+    /// The share of the honest validators whose yeses reach the listener.
     pub view: f64,
-    pub schedule: Schedule,
-    /// Whether it judges after every pong, or only after each batch of arrivals.
-    pub is_eager: bool,
+    /// The share of the validators who are its vouchers, and so have the first turns.
+    pub vouchers: f64,
+    /// How many copies of each "yes" come.
+    pub copies: usize,
     pub builder: Builder,
-    pub tactic: Tactic,
-    /// The time in which the deniers that get a rival header have its columns on disk.
-    pub handover: Range<f64>,
-    pub listener: Timing,
-    /// The timing of the honest validators with even numbers, and with odd ones.
-    pub witnesses: [Timing; 2],
-    /// The share of the honest validators whose downlinks are flooded, so that they get nothing, and
-    /// when.
-    pub flood: (f64, Range<f64>),
-    pub link: Link,
-    /// For how long the listener stands still with all its clocks, after it has subscribed and just
-    /// before its leases begin. Its link's troubles go by its own time, and the witnesses' by theirs.
-    pub stop: f64,
-    /// Whether the validators that are down answer pings, with "astray".
-    pub is_down_astray: bool,
-    /// For how long before a window the listener counts noes too. The limit must hold without that, so
-    /// it is zero where a withheld blob keeps the assumptions.
-    pub look_back: Duration,
-    /// The setting of its network. These histories are about one that trusts silence.
-    pub silence: Silence,
 }
 
 impl World {
-    /// A withheld blob, with 60% colluding and nothing else amiss.
-    pub fn plain(class: Class, validators: u32) -> Self {
-        Self {
-            class,
-            validators,
-            colluders: validators * 6 / 10,
-            view: 1.0,
-            schedule: Schedule::real(class),
-            is_eager: true,
-            builder: Builder::Withholds { rival_share: 0.0 },
-            tactic: Tactic::Split(0.4),
-            handover: -9000.0..-9000.0,
-            listener: Timing::RIGHT,
-            witnesses: [Timing::RIGHT; 2],
-            flood: (0.0, 0.0..0.0),
-            link: Link::SOUND,
-            stop: 0.0,
-            is_down_astray: false,
-            look_back: Duration::ZERO,
-            silence: Silence::Trust,
-        }
-    }
-
     /// Draws a withheld blob, in circumstances that keep the assumptions.
     pub fn draw(rng: &mut ChaCha8Rng) -> Self {
-        let class = if rng.random() { Class::Member } else { Class::Other };
-        let validators = SIZES.choose_weighted(rng, |it| it.1).unwrap().0;
-        let listener = Timing::of_listener(rng);
-        let schedule = Schedule::draw(rng, class, listener.when(listener.start().earliest()));
-        let from =
-            listener.when(listener.start().of_listening().start).max(schedule.subscribes_from);
-        let (window, lease) = (millis(WINDOW), millis(Timetable::new(class, validators).lease));
-        let leases = from.max(schedule.leases_from);
-        let handover = draw_span(rng, from - 1000.0..leases + 2500.0, 600.0);
-        // A moment at which it has subscribed, or is doing so, and its leases have yet to begin.
-        let early = rng.random_range(from..=leases);
-        let moments =
-            [from, early, leases + window, leases + 2.0 * window, leases + lease, handover.start];
-        let flooded_at = *[from, from, early].choose(rng).unwrap();
-        let witnesses = Timing::of_witness(rng, listener);
-        let (split, picky) =
-            (Tactic::Split(rng.random()), Tactic::Picky(rng.random_range(0.3..0.7)));
-        let tactics = [Tactic::Prompt, split, Tactic::Spread, Tactic::Timed, Tactic::Hoard, picky];
+        let validators = SIZES.choose_weighted(rng, |&(_, weight)| weight).unwrap().0;
+        let mut share = || rng.random_range(-0.5..1.5_f64).clamp(0.0, 1.0);
+        let (vouchers, aim, doomed, rival) = (share(), share(), share(), share());
         Self {
-            class,
+            class: if rng.random() { Class::Member } else { Class::Other },
             validators,
             colluders: validators * [60, 60, 50, 34].choose(rng).unwrap() / 100,
             view: *[1.0, 1.0, 1.0, 0.9, 0.7, 0.5, 0.2, 0.03].choose(rng).unwrap(),
-            schedule,
-            is_eager: rng.random(),
-            builder: Builder::Withholds { rival_share: some_of(rng, 1.0) },
-            tactic: *tactics.choose(rng).unwrap(),
-            handover,
-            listener,
-            witnesses: [
-                witnesses,
-                if rng.random() { witnesses } else { Timing::of_witness(rng, listener) },
-            ],
-            flood: (
-                some_of(rng, 1.0).powi(2),
-                draw_span(rng, flooded_at - 600.0..flooded_at + 600.0, 3000.0),
-            ),
-            link: Link::draw(rng, &moments),
-            stop: 0.0,
-            is_down_astray: false,
-            look_back: Duration::ZERO,
-            silence: Silence::Trust,
+            vouchers,
+            copies: rng.random_range(1..=3),
+            builder: Builder::Withholds { aim, doomed, rival },
         }
     }
 
-    /// Draws a world in which witnesses cannot reach the listener, or have left it behind: they hear of
-    /// the slot late or never, or it has moved, or its clocks have stood still.
-    pub fn draw_astray(rng: &mut ChaCha8Rng) -> Self {
-        let drawn = Self::draw(rng);
-        let schedule = Schedule::real(drawn.class);
-        let link = Link { round_trips: 10.0..rng.random_range(30.0..400.0), ..Link::SOUND };
-        let mut world =
-            Self { schedule, link, listener: Timing::RIGHT, flood: (0.0, 0.0..0.0), ..drawn };
-        world.witnesses = [Timing::RIGHT; 2];
-        // Strays are heard only while pings leave.
-        let gap = draw_span(rng, schedule.leases_at()..4000.0, 800.0);
-        world.link.up.extend(rng.random_bool(0.5).then_some(Trouble::Cut(gap)));
-        world.tactic = if rng.random() { world.tactic } else { Tactic::Split(0.0) };
-        match rng.random_range(0..3) {
-            0 => world.witnesses = [Timing::Lags(rng.random_range(5000.0..13_000.0)); 2],
-            // A later move is like a detour: for a round trip, nothing shows it. `margins` has that.
-            1 => world
-                .link
-                .down
-                .push(Trouble::Move { from: rng.random_range(0.0..=schedule.leases_at()) }),
-            _ => world.stop = rng.random_range(0.0..6000.0),
-        }
-        world
-    }
-
-    /// Draws a world from the corners in which silence is weakest. The network is small, and troubles
-    /// crowd the subscriptions, either end of their leases, or the moment at which every denier gets a
-    /// rival header.
+    /// Draws a world in which a count is weakest: every "yes" arrives, and all who may crash are served.
     pub fn draw_aimed(rng: &mut ChaCha8Rng) -> Self {
-        let drawn = Self::draw(rng);
-        let plain = Self::plain(drawn.class, *[256, 512, 1000].choose(rng).unwrap());
-        let from = drawn.schedule.subscribes_from.clamp(0.0, 2750.0);
-        let lease = millis(Timetable::new(plain.class, plain.validators).lease);
-        let leases = from.max(drawn.schedule.leases_from);
-        let (early, late) = (rng.random_range(from..=leases), rng.random_range(0.0..lease));
-        let at = *[from, from, early, leases, leases + lease, leases + late].choose(rng).unwrap();
-        // The flood may last for as long as the listener subscribes.
-        let flood = draw_span(rng, from - 100.0..from + 300.0, 600.0 + leases - from);
-        let mut link = Link::draw_crowded(rng, at);
-        let handover = draw_span(rng, at - 100.0..at + 400.0, 60.0);
-        if rng.random_bool(0.25) {
-            // The builder floods the listener while the first words about the rival arrive.
-            let Range { start: near, end: far } = link.round_trips;
-            link.down.push(Trouble::Full(handover.start + near / 2.0..handover.end + far / 2.0));
-        }
-        Self {
-            schedule: Schedule { subscribes_from: from, ..drawn.schedule },
-            is_eager: drawn.is_eager,
-            builder: Builder::Withholds { rival_share: 1.0 },
-            tactic: drawn.tactic,
-            handover,
-            flood: (drawn.flood.0, flood),
-            link,
-            ..plain
-        }
+        let builder = Builder::Withholds { aim: rng.random(), doomed: 1.0, rival: 1.0 };
+        Self { view: 1.0, builder, ..Self::draw(rng) }
     }
 
-    /// The premises of a listener that knows so many peers.
-    pub fn premises(&self, known: u32) -> Premises {
-        Premises {
+    /// Plays one history, and says whether the listener passes.
+    pub fn play(&self, rng: &mut ChaCha8Rng, bug: Option<Bug>) -> bool {
+        let premises = Premises {
             validators: self.validators,
             colluders: self.colluders,
             committee: 400.min(self.validators / 3),
-            known,
+            known: 0,
             bands: 1 << (self.validators / 64).min(128).ilog2(),
-        }
-    }
-}
+        };
+        let peers = 0..self.validators;
+        let bands = Vec::from_iter(peers.clone().map(|_| rng.random_range(0..premises.bands)));
+        let is_heard =
+            Vec::from_iter(peers.map(|peer| self.colludes(peer) || rng.random_bool(self.view)));
+        let mut count = self.count(rng, premises, &bands, &is_heard, bug);
 
-/// Draws a time that begins within `begins`, and lasts up to `longest`.
-fn draw_span(rng: &mut ChaCha8Rng, begins: Range<f64>, longest: f64) -> Range<f64> {
-    let from = rng.random_range(begins);
-    from..from + rng.random_range(0.0..longest)
+        // Colluders also say "yes" before their turns.
+        let is_taken_early = (0..self.colluders).any(|peer| count.said_yes(peer));
+        assert!(!is_taken_early);
+        let order = Vec::from_iter(std::iter::from_fn(|| count.next_to_poll()));
+        let standings = match self.class.counts(premises.committee) {
+            Question::Custodian => self.custodians(rng, &premises, &bands, &order),
+            Question::Member => vec![self.member(bug); bands.len()],
+        };
+        let says_yes = |peer: Peer| match (standings[peer as usize], bug) {
+            (Standing::Holds(_), Some(Bug::HoldersOfARivalSayYes))
+            | (Standing::Lacks, Some(Bug::CustodiansSayYesEarly)) => true,
+            (standing, _) => self.colludes(peer) || standing.vouches_for(Header::Ours),
+        };
+        let yeses = order.into_iter().filter(|&peer| is_heard[peer as usize] && says_yes(peer));
+        let mut arrivals = Vec::from_iter(yeses).repeat(self.copies);
+        arrivals.shuffle(rng);
+        // A listener judges while yeses are still on their way, too.
+        let (sooner, later) = arrivals.split_at(rng.random_range(0..=arrivals.len()));
+        [sooner, later].into_iter().any(|arrivals| {
+            arrivals.iter().for_each(|&peer| _ = count.said_yes(peer));
+            count.passes()
+        })
+    }
+
+    fn colludes(&self, peer: Peer) -> bool {
+        peer < self.colluders
+    }
+
+    /// The listener's count, if each validator keeps one of `bands`.
+    fn count(
+        &self,
+        rng: &mut ChaCha8Rng,
+        mut premises: Premises,
+        bands: &[u16],
+        is_heard: &[bool],
+        bug: Option<Bug>,
+    ) -> Count {
+        let mut peers = Vec::from_iter(0..self.validators);
+        let is_first = Vec::from_iter(peers.iter().map(|&peer| match bug {
+            Some(Bug::TheQuickestGoFirst) => self.colludes(peer),
+            _ => rng.random_bool(self.vouchers),
+        }));
+        let count = if self.class.counts(premises.committee) == Question::Member {
+            let members = index::sample(rng, peers.len(), premises.committee as usize);
+            Count::of_members(rng, &premises, members.iter().map(|seat| seat as Peer).collect())
+        } else if bug == Some(Bug::BandsAreNotToldApart) {
+            let everybody = Premises { committee: self.validators, ..premises };
+            Count::of_members(rng, &everybody, peers).surviving(premises.crashes())
+        } else {
+            if bug == Some(Bug::OnlyTheViewHasTurns) {
+                peers.retain(|&peer| is_heard[peer as usize]);
+                premises.validators = peers.len() as u32;
+                premises.colluders = self.colluders * premises.validators / self.validators;
+            }
+            let mut groups = vec![Vec::new(); premises.bands.into()];
+            peers.iter().for_each(|&peer| groups[usize::from(bands[peer as usize])].push(peer));
+            let crashes = if bug == Some(Bug::NoMarginForCrashes) { 0 } else { premises.crashes() };
+            Count::of_custodians(rng, &premises, groups).surviving(crashes)
+        };
+        count.beginning_with(|peer| is_first[peer as usize])
+    }
+
+    /// What each honest validator has as a custodian, once the builder has seen the listener's `order`.
+    fn custodians(
+        &self,
+        rng: &mut ChaCha8Rng,
+        premises: &Premises,
+        bands: &[u16],
+        order: &[Peer],
+    ) -> Vec<Standing<Header>> {
+        let mut standings = vec![Standing::Holds(Header::Ours); bands.len()];
+        let Builder::Withholds { aim, doomed, rival } = self.builder else { return standings };
+        let band_of = |peer: Peer| usize::from(bands[peer as usize]);
+        let honest = Vec::from_iter(order.iter().copied().filter(|&peer| !self.colludes(peer)));
+        let mut early = Vec::from_iter((0..usize::from(premises.bands)).map(|band| (0, band)));
+        let aimed_at = &honest[..(aim * honest.len() as f64) as usize];
+        aimed_at.iter().for_each(|&peer| early[band_of(peer)].0 += 1);
+        early.sort_unstable();
+        let mut is_withheld = vec![false; early.len()];
+        early[..=early.len() / 2].iter().for_each(|&(_, band)| is_withheld[band] = true);
+        let starved = honest.into_iter().filter(|&peer| is_withheld[band_of(peer)]);
+        for peer in starved.skip((doomed * f64::from(premises.crashes())) as usize) {
+            standings[peer as usize] = if rng.random_bool(rival) {
+                Standing::Holds(Header::Rival)
+            } else {
+                Standing::Lacks
+            };
+        }
+        standings
+    }
+
+    /// What an honest member can vouch for. Its own count of a withheld blob fails, as other histories show.
+    fn member(&self, bug: Option<Bug>) -> Standing<Header> {
+        let has_counted = self.builder == Builder::Honest;
+        let found =
+            Findings { has_samples: true, is_refuted: false, holds_blob: true, has_counted };
+        let vouches = found.vouches() || bug == Some(Bug::MembersVouchOnHolding);
+        if vouches { Standing::Holds(Header::Ours) } else { Standing::Down }
+    }
 }

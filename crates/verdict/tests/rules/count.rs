@@ -1,6 +1,6 @@
 //! The order of a count's polls, and which yeses are enough.
 
-use larkspur_verdict::{Class, Count, ERROR_MAX, Peer, Premises, odds};
+use larkspur_verdict::{Class, Count, ERROR_MAX, Peer, Premises, Question, odds};
 use rand::RngExt;
 
 use crate::{PREMISES, poll_all, rng};
@@ -171,7 +171,7 @@ fn draw_bands(premises: &Premises, seed: u64) -> Vec<Vec<Peer>> {
     bands
 }
 
-/// The count of custodians that every listener takes, whether or not its network trusts silence.
+/// The count of custodians that every listener takes.
 fn count_of(premises: &Premises, bands: Vec<Vec<Peer>>) -> Count {
     Count::of_custodians(&mut rng(1), premises, bands).surviving(premises.crashes())
 }
@@ -360,4 +360,17 @@ fn the_whole_margin_lets_a_healthy_slot_pass_at_every_size() {
         };
         assert!((0..20).all(passes), "{validators}");
     }
+}
+
+#[test]
+fn other_nodes_count_members_unless_the_committee_is_small() {
+    assert_eq!(Class::Other.counts(100), Question::Member);
+    assert_eq!(Class::Other.counts(99), Question::Custodian);
+    assert_eq!(Class::Member.counts(400), Question::Custodian);
+}
+
+#[test]
+fn the_honest_in_a_view_leave_out_all_colluders_and_those_who_are_down() {
+    let honest = |known| Premises { known, ..PREMISES }.honest();
+    assert_eq!([9999, 8000, 6000, 100].map(honest), [3499, 1750, 0, 0]);
 }

@@ -1,15 +1,8 @@
-//! A chain's timing: its limits, and what it may change in a roll call.
+//! A chain's timing: its limits, and the times that follow from it.
 
-use larkspur_verdict::{ROUND_TRIP_MAX, Start, Timing, WINDOW};
+use larkspur_verdict::Timing;
 
-use crate::{at, ms};
-
-/// The extremes, and the timings that the documents name.
-fn timings() -> [Timing; 7] {
-    let slots_and_deadlines_s = [(2, 1), (6, 3), (12, 4), (12, 9), (24, 4), (60, 1), (60, 59)];
-    slots_and_deadlines_s
-        .map(|(slot, deadline)| Timing::new(1000 * slot, 1000 * deadline, None, 3600).unwrap())
-}
+use crate::ms;
 
 #[test]
 fn a_slot_is_announced_at_the_deadline_before_it_by_default() {
@@ -35,20 +28,6 @@ fn an_impossible_timing_is_refused_by_the_name_of_its_key() {
 }
 
 #[test]
-fn a_witness_covers_a_listener_whatever_timing_each_was_given() {
-    for chain in timings() {
-        let starts = timings().map(|own| Start::new(at(0), at(0) - chain.notice(), own));
-        for listening in starts.map(|start| start.of_listening()) {
-            // Every witness has had 5 s to hear of the slot, or all of the chain's notice.
-            assert!(listening.start >= at(0).min(at(5000) - chain.notice()), "{chain:?}");
-            assert!(listening.end.saturating_sub(listening.start) <= ms(4000));
-            let counts_until = listening.end + ROUND_TRIP_MAX + WINDOW;
-            assert!(starts.iter().all(|witness| witness.duty_ends() >= counts_until));
-        }
-    }
-}
-
-#[test]
 fn a_refusal_gives_the_range_that_the_other_parameters_allow() {
     let refusal = Timing::new(6000, 5500, None, 3600).unwrap_err().to_string();
     assert!(
@@ -63,7 +42,8 @@ fn a_part_of_a_slot_counts_as_a_slot() {
 }
 
 #[test]
-fn a_listener_whose_clock_is_ahead_leaves_witnesses_most_of_a_short_notice() {
-    let timing = Timing::new(6000, 3000, None, 3600).unwrap();
-    assert_eq!(Start::new(at(-2500), at(-3000), timing).of_listening().start, at(-1125));
+fn a_timing_gives_back_its_parameters() {
+    let timing = Timing::new(6000, 2000, Some(3000), 7200).unwrap();
+    let times = [timing.slot(), timing.deadline(), timing.notice(), timing.custody()];
+    assert_eq!(times, [6000, 2000, 3000, 7_200_000].map(ms));
 }

@@ -71,10 +71,9 @@ pub struct Heard {
     pub polled: u32,
     /// Yeses, whether they answered a poll or came unasked.
     pub answered: u32,
-    /// The witnesses that said "not yet" in the last window that was judged, as far as they
-    /// counted.
+    /// How many peers had denied the blob, in a record of a version that listened for that. It is only read.
     pub noes: u32,
-    /// The highest `noes` with which that window would have passed.
+    /// The highest `noes` with which that version would have passed the slot. It is only read.
     pub noes_allowed: u32,
 }
 
@@ -164,10 +163,10 @@ impl Verdict {
 impl fmt::Display for Verdict {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Heard { polled, answered, noes, noes_allowed } = self.heard;
-        let heard = format_args!(
-            "the roll call had {answered} yeses, with {polled} polls sent, \
-             and {noes} noes against {noes_allowed} allowed"
-        );
+        let mut heard = format!("the roll call had {answered} yeses, with {polled} polls sent");
+        if (noes, noes_allowed) != (0, 0) {
+            heard += &format!(", and {noes} noes against {noes_allowed} allowed");
+        }
         match self.reason {
             Reason::Available(Ground::Held) => {
                 write!(f, "available (held): all samples verified, and the whole blob is on disk")

@@ -1,10 +1,10 @@
 //! The `decoy` tactic: the victims get one header, and every honest band but theirs another blob.
 //!
-//! A custodian that holds the other blob stops saying "not yet", so the victims hear few noes. They
-//! have no mate that would pass them a page or a piece of it, and only their polls can show it.
+//! A custodian that holds the other blob must not say "yes" to the victims. They have no mate that would pass
+//! them a page or a piece of it.
 //!
 //! The builder also chooses when each header comes out. The second blob's pieces go ahead, so that
-//! its pages turn all the deniers into holders at once.
+//! its pages turn all the other custodians into holders at once.
 
 use std::collections::VecDeque;
 use std::sync::Arc;

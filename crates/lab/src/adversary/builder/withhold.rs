@@ -37,7 +37,7 @@ const REPEAT_GAP: Duration = Duration::from_millis(150);
 /// before the deadline.
 const LATE_KEEPERS_LEAD: Duration = Duration::from_millis(550);
 
-/// When the deniers fall silent at the victim of the `stall` tactic. It has its samples by then.
+/// When a "yes" that the `stall` tactic's last pieces caused would reach its victim, which has its samples by then.
 const STALL_AT: Duration = Duration::from_millis(2900);
 
 /// One datagram's worth of cells for a victim: the line, the first cell and how many.
@@ -133,23 +133,25 @@ impl Withholding {
         }
     }
 
-    /// Times each denier's last piece so that all their silences reach one victim together. That
-    /// victim must not be a denier itself, or it would find the spoilt column.
+    /// Times the last piece of each honest custodian of a withheld band, so that any hasty yeses reach one
+    /// victim together. That victim must not be one of them, or it would find the spoilt column.
     fn plan_stall(&mut self, env: &Env, kept: &[Band]) {
-        let deniers: Vec<_> = kept.iter().map(|&band| self.honest_custodians(env, band)).collect();
+        let custodians: Vec<_> =
+            kept.iter().map(|&band| self.honest_custodians(env, band)).collect();
         let (population, slot) = (&self.population, self.info.slot);
         let mut victims = population.victims(slot).into_iter();
-        let victim = victims.find(|&it| deniers.iter().all(|band| !band.contains(&Validator(it))));
+        let victim =
+            victims.find(|&it| custodians.iter().all(|band| !band.contains(&Validator(it))));
         let (Some(victim), Some(stock)) = (victim, &mut self.stock) else { return };
         let city = |who| population.city(who);
         let (builder, victim) = (Who::Builder(population.builder_of(slot)), Who::Node(victim));
-        for (&band, deniers) in kept.iter().zip(deniers) {
-            let pieces = stock.band_sender.deliver_short(band, deniers.clone());
-            for denier in deniers {
+        for (&band, custodians) in kept.iter().zip(custodians) {
+            let pieces = stock.band_sender.deliver_short(band, custodians.clone());
+            for custodian in custodians {
                 let one_way =
-                    |who| population.world().one_way(city(who), city(Who::Node(denier.0)));
+                    |who| population.world().one_way(city(who), city(Who::Node(custodian.0)));
                 let at = self.info.start + STALL_AT - one_way(builder) - one_way(victim);
-                self.last_pieces.extend(pieces.iter().map(|piece| (at, denier, piece.clone())));
+                self.last_pieces.extend(pieces.iter().map(|piece| (at, custodian, piece.clone())));
             }
         }
         self.last_pieces.sort_by_key(|&(at, ..)| std::cmp::Reverse(at));

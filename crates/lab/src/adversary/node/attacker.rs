@@ -5,21 +5,23 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use larkspur_grid::{Axis, Context};
-use larkspur_protocol::tuning::roll_call::schedule;
 use larkspur_protocol::{Custody, DiskReply, Env, Input, Party, roll_call};
-use larkspur_verdict::{Class, ROUND_TRIP_MAX};
-use larkspur_wire::{Band, Header, Hop, KeptBands, Keys, Message, SlotInfo, Time, Validator};
+use larkspur_verdict::Class;
+use larkspur_wire::{Band, Header, Hop, KeptBands, Keys, Message, Poll, SlotInfo, Time, Validator};
 
 use super::lane_stock::LaneStock;
 use crate::adversary::targets::weakest_bands;
 use crate::participants::Participants;
 use crate::population::{Population, Who};
-use crate::rng::SeededRng;
+use crate::rng::{SeededRng, mix};
 use crate::scenario::{Behaviour, Group, Target};
 use crate::sharing::Pooled;
 
 /// The most messages that may be scheduled for later: several seconds of a node's uplink.
 const WAITING_MAX: usize = 8192;
+/// How many validators would send noise to one member, and to one other node, if all of them colluded.
+const PESTERERS_OF_MEMBER: f64 = 5000.0;
+const PESTERERS_OF_OTHER: f64 = 1200.0;
 
 /// One slot, as a malicious node has seen it so far.
 pub(super) struct SlotState {
@@ -28,8 +30,7 @@ pub(super) struct SlotState {
     /// The node's column bands, and its home band.
     pub kept: KeptBands,
     pub band: Band,
-    /// The node's columns, once they are on disk. From then on only `deny` may say that it lacks
-    /// them.
+    /// The node's columns, once they are on disk.
     pub columns: Option<Custody>,
     /// The pieces that it has been sent, if its group ever streams any.
     pub stock: LaneStock,
@@ -69,8 +70,6 @@ pub(super) struct Memory {
     /// Whether all colluders have that one pool, as in the simulator.
     pub shares_memory: bool,
     pub group: Group,
-    /// Whether members stream in this network.
-    pub has_streams: bool,
     /// The builders' keys, by number. A dishonest builder shares its own with its accomplices.
     pub builder_keys: Vec<Arc<dyn Keys>>,
     pub rng: SeededRng,
@@ -86,13 +85,11 @@ impl Memory {
         let builders = (0..population.builders()).filter(|_| group.behaviour == Behaviour::Victims);
         let builder_keys =
             builders.map(|builder| participants.keys(Who::Builder(builder))).collect();
-        let has_streams = !participants.chain().network.trusts_silence();
         Self {
             population,
             pooled,
             shares_memory: participants.shared_pieces().is_some(),
             group,
-            has_streams,
             builder_keys,
             rng,
             waiting: BTreeMap::new(),
@@ -194,18 +191,40 @@ impl Attacker<'_> {
         custodians
     }
 
-    /// The honest nodes of one class whose witness it is, and that it mistreats.
-    pub fn listeners(&self, class: Class) -> Vec<Validator> {
+    /// A number from 0 to 1 that is fixed for this node, `peer` and the slot.
+    pub fn lot_with(&self, peer: Validator) -> f64 {
+        let pair = u64::from(self.env.me().validator.0) << 32 | u64::from(peer.0);
+        mix(mix(pair) ^ self.slot()) as f64 / u64::MAX as f64
+    }
+
+    /// The honest nodes of one class that it mistreats and sends noise to.
+    pub fn pestered(&self, class: Class) -> Vec<Validator> {
         let info = &self.current.info;
-        let peers =
-            if class == Class::Member { &info.committee } else { info.validators.numbers() };
-        let is_listener = |&peer: &Validator| {
+        let (peers, senders) = match class {
+            Class::Member => (&info.committee[..], PESTERERS_OF_MEMBER),
+            Class::Other => (info.validators.numbers(), PESTERERS_OF_OTHER),
+        };
+        let is_pestered = |&peer: &Validator| {
             info.in_committee(peer) == (class == Class::Member)
                 && self.is_honest(peer)
                 && self.mistreats(Party::Peer(peer))
-                && roll_call::is_listener(self.env, info, peer)
+                && self.lot_with(peer) * (info.validators.len() as f64) < senders
         };
-        peers.iter().copied().filter(is_listener).collect()
+        peers.iter().copied().filter(is_pestered).collect()
+    }
+
+    /// The shortest message that a node must authenticate and hand to its live slot, which has no use for it.
+    pub fn noise(&self) -> Message {
+        Message::Greet { slot: self.slot() }
+    }
+
+    /// A poll that its recipient must keep, and must answer if this node has seen the slot's header.
+    pub fn poll(&self) -> Message {
+        let SlotState { info, context, headers, .. } = self.current;
+        let is_member = info.in_committee(self.env.me().validator);
+        let question = info.question_of(if is_member { Class::Member } else { Class::Other });
+        let header = headers.first().map(|header| header.id(context).tag()).unwrap_or_default();
+        Message::Poll(Poll { slot: info.slot, question, header, nonce: 0 })
     }
 
     /// The unasked yeses that its listeners would count, if it held the blob of `header`.
@@ -253,14 +272,12 @@ pub(super) fn is_unasked_data(message: &Message) -> bool {
 
 /// Whether `message` asks for data, or asks whether the node holds it.
 pub(super) fn is_question(message: &Message) -> bool {
-    is_request_for_data(message)
-        || matches!(message, Message::Poll(_) | Message::Subscribe { .. } | Message::Ping { .. })
+    is_request_for_data(message) || matches!(message, Message::Poll(_))
 }
 
 /// Whether `message` is an answer in a roll call.
 pub(super) fn is_claim(message: &Message) -> bool {
-    use Message::{Holds, NotYet, Pong, Vouch, Yes};
-    matches!(message, NotYet { .. } | Yes { .. } | Vouch { .. } | Holds { .. } | Pong { .. })
+    matches!(message, Message::Yes { .. } | Message::Vouch { .. })
 }
 
 /// Whether `message` helps its recipient without having been asked for.
@@ -277,12 +294,7 @@ pub(super) fn is_relayed(message: &Message) -> bool {
     }
 }
 
-/// How long after a slot's start a listener may first count a "not yet". A member does as soon as it
-/// has its own columns.
-pub(super) fn listens_from(class: Class) -> Duration {
-    if class == Class::Member {
-        Duration::ZERO
-    } else {
-        schedule(class).leases_from + ROUND_TRIP_MAX
-    }
+/// From when in a slot the nodes of `class` are sent noise. The others get it as they near their deadline.
+pub(super) fn pestered_from(class: Class) -> Duration {
+    Duration::from_millis(if class == Class::Member { 0 } else { 3050 })
 }

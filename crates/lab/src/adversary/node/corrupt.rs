@@ -46,7 +46,6 @@ impl Strategy for Corrupt {
             Message::Repair { wanted, .. } => self.pieces(attacker, wanted.min(ANSWERS_MAX)),
             Message::FetchPages { count, .. } => self.pages(attacker, count.min(ANSWERS_MAX)),
             Message::Poll(Poll { slot, nonce, .. }) => vec![Message::Yes { slot, nonce: !nonce }],
-            Message::Ping { slot, nonce } => vec![Message::Pong { slot, nonce: !nonce }],
             message => {
                 self.remember(&message);
                 return Some(message);
@@ -65,7 +64,7 @@ impl Strategy for Corrupt {
             Message::Page(real) if is_unasked_data(&message) => {
                 Some(fake_page(rng, real, real.index()))
             }
-            Message::Done { .. } | Message::NotYet { .. } | Message::Holds { .. } => None,
+            Message::Done { .. } => None,
             &Message::Vouch { slot, question, header } => {
                 Some(Message::Vouch { slot, question, header: header.map(|byte| !byte) })
             }

@@ -1,42 +1,41 @@
-//! A node that says "not yet" whatever it holds.
+//! A node that acts as if it had never been seeded: it serves nothing, and never says "yes".
 //!
-//! A listener counts each of its witnesses once in a window, so a denier speaks to each of its
-//! listeners a little more often than that, from when they begin to listen.
+//! No message denies a live slot's blob, so it sends honest nodes a steady noise instead.
 
 use std::time::Duration;
 
 use larkspur_protocol::Party;
-use larkspur_verdict::{Class, WINDOW};
+use larkspur_verdict::Class;
 use larkspur_wire::{Message, Time, Validator};
 
-use super::attacker::{Attacker, listens_from};
+use super::attacker::{Attacker, pestered_from};
 use super::strategy::Strategy;
 
-/// The part of a window after which it speaks to a listener again, with room for jitter.
-const REPEATS_AFTER: f64 = 0.8;
+/// The time between two of its messages to one node.
+const REPEATS_AFTER: Duration = Duration::from_millis(320);
 
 #[derive(Default)]
 pub(super) struct Denier {
     rounds: Vec<Round>,
 }
 
-/// A denier's progress through one class of listeners, which it tells "not yet" in turn.
+/// A denier's progress through one class of nodes, to which it sends noise in turn.
 struct Round {
-    listeners: std::iter::Cycle<std::vec::IntoIter<Validator>>,
+    targets: std::iter::Cycle<std::vec::IntoIter<Validator>>,
     gap: Duration,
     due: Time,
     until: Time,
 }
 
 impl Round {
-    /// The round of its honest listeners in one class, unless there are none.
+    /// The round of its targets in one class, unless there are none.
     fn new(attacker: &mut Attacker, class: Class) -> Option<Self> {
         let info = &attacker.current.info;
-        let (due, until) = (info.start + listens_from(class), info.deadline());
-        let listeners = attacker.listeners(class);
-        let gap = WINDOW.mul_f64(REPEATS_AFTER).checked_div(listeners.len() as u32)?;
-        let listeners = attacker.memory.rng.choose(listeners, usize::MAX).into_iter().cycle();
-        Some(Self { listeners, gap, due, until })
+        let (due, until) = (info.start + pestered_from(class), info.deadline());
+        let targets = attacker.pestered(class);
+        let gap = REPEATS_AFTER.checked_div(targets.len() as u32)?;
+        let targets = attacker.memory.rng.choose(targets, usize::MAX).into_iter().cycle();
+        Some(Self { targets, gap, due, until })
     }
 }
 
@@ -47,11 +46,11 @@ impl Strategy for Denier {
     }
 
     fn volunteer(&mut self, attacker: &mut Attacker) -> Option<(Party, Message)> {
-        let (now, slot) = (attacker.env.now(), attacker.slot());
+        let now = attacker.env.now();
         self.rounds.retain(|round| now < round.until);
         let round = self.rounds.iter_mut().find(|round| round.due <= now)?;
         round.due = round.due + round.gap;
-        Some((Party::Peer(round.listeners.next()?), Message::NotYet { slot }))
+        Some((Party::Peer(round.targets.next()?), attacker.noise()))
     }
 
     fn wake_at(&self) -> Option<Time> {

@@ -60,10 +60,6 @@ impl Strategy for Liar {
                 attacker.send(from, Message::Yes { slot, nonce });
                 None
             }
-            (Message::Ping { slot, nonce }, Claims::Early) => {
-                attacker.send(from, Message::Pong { slot, nonce });
-                None
-            }
             (message, Claims::Never) if is_question(&message) => None,
             (message, _) => (!is_request_for_data(&message)).then_some(message),
         }
@@ -78,8 +74,7 @@ impl Strategy for Liar {
     }
 }
 
-/// The `turncoat` strategy, which repeats "not yet" for as long as that is true, and never says
-/// "yes" or answers a ping.
+/// The `turncoat` strategy, which takes what its mates give, and never says "yes" or "done".
 pub(super) struct Turncoat;
 
 impl Strategy for Turncoat {
@@ -89,8 +84,7 @@ impl Strategy for Turncoat {
 
     fn say(&mut self, _: &mut Attacker, _: Party, message: Message) -> Option<Message> {
         match message {
-            Message::Yes { .. } | Message::Pong { .. } | Message::Holds { .. } => None,
-            Message::Vouch { .. } | Message::Done { .. } => None,
+            Message::Yes { .. } | Message::Vouch { .. } | Message::Done { .. } => None,
             message => (!is_unasked_data(&message)).then_some(message),
         }
     }

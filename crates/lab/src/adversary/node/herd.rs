@@ -41,8 +41,7 @@ impl Herder {
         let band = focus.iter().find(|(band, _)| band.lanes().contains(&piece.lane()));
         let Some((band, custodians)) = band else { return };
         let (now, rounds) = (attacker.env.now(), attacker.memory.group.herd_rounds);
-        let last =
-            rounds.min(ROUNDS_ACCEPTED).checked_sub(1).filter(|_| attacker.memory.has_streams);
+        let last = rounds.min(ROUNDS_ACCEPTED).checked_sub(1);
         for &custodian in custodians {
             let leaves_at = last.map_or(Some(now), |last| {
                 let ahead = last.checked_sub(round_of(attacker, *band, custodian, piece)?)?;

@@ -9,7 +9,7 @@ use larkspur_protocol::quota::Quota;
 use larkspur_wire::{ASK_CELLS_MAX, ASSIGNED_SERVERS, Band, Hello, Message, Time, Validator};
 
 use super::attacker::{Attacker, SlotState};
-use super::flood::{ask, subscribe};
+use super::flood::ask;
 
 /// Requests for a lane's cells with which an asker uses up what one custodian will serve it.
 const LANES_EACH: usize = 14;
@@ -27,7 +27,7 @@ enum Request {
     OwedSample(Band),
     Sample(Band),
     Lane(Band),
-    Subscription,
+    Poll,
     Hello,
     /// A request for repair that only takes up the recipient's downlink.
     Chatter,
@@ -38,7 +38,6 @@ enum Request {
 #[derive(Default)]
 pub(super) struct Storm {
     plan: VecDeque<(Time, Validator, Request)>,
-    draws_answers: bool,
 }
 
 impl Storm {
@@ -63,7 +62,7 @@ impl Storm {
                 (Request::OwedSample(band), peer, owed, early),
                 (Request::Sample(band), peer, crowds.into(), early),
                 (Request::Lane(band), peer, if spends_lanes { LANES_EACH } else { 0 }, early),
-                (Request::Subscription, peer, group.storm.into(), late),
+                (Request::Poll, peer, group.storm.into(), late),
                 (Request::Hello, peer, group.hellos.into(), greeting),
             ]);
         }
@@ -79,15 +78,7 @@ impl Storm {
             }
         }
         plan.sort_unstable();
-        // An honest node may be sent all the samples that it is owed, so those excuse nothing.
-        let is_harmless = |request| matches!(request, Request::Chatter | Request::OwedSample(_));
-        let draws_answers = !plan.iter().all(|&(.., request)| is_harmless(request));
-        Self { plan: plan.into(), draws_answers }
-    }
-
-    /// Whether this colluder asks for more in this slot than an honest node may.
-    pub fn draws_answers(&self) -> bool {
-        self.draws_answers
+        Self { plan: plan.into() }
     }
 
     /// The next request that is due.
@@ -97,7 +88,7 @@ impl Storm {
         let message = match request {
             Request::OwedSample(band) | Request::Sample(band) => ask(attacker, band, 1)?,
             Request::Lane(band) => ask(attacker, band, ASK_CELLS_MAX as u8)?,
-            Request::Subscription => subscribe(attacker),
+            Request::Poll => attacker.poll(),
             Request::Hello => {
                 let from = attacker.env.own_address().given().iter().next()?;
                 Hello::new(from, attacker.env.view().validated_address(peer)?).into()

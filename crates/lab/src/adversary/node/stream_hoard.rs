@@ -50,7 +50,7 @@ impl StreamHoard {
     pub fn plan(attacker: &Attacker) -> Self {
         let (SlotState { info, context, .. }, group) = (attacker.current, &attacker.memory.group);
         let (me, tricks) = (attacker.env.me().validator, group.streams());
-        if tricks.hoards_ms == 0 || !info.in_committee(me) || !attacker.memory.has_streams {
+        if tricks.hoards_ms == 0 || !info.in_committee(me) {
             return Self::default();
         }
         let custodians = attacker.env.custodians(context, &info.validators);

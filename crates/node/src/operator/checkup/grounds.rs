@@ -3,29 +3,18 @@
 use larkspur_chain_view::finding::{Check, Finding};
 use larkspur_chain_view::location::Location;
 use larkspur_chain_view::snapshot::Outlook;
-use larkspur_protocol::Silence;
 use larkspur_protocol::readiness::Abstention;
 use larkspur_wire::{Addresses, Ground};
 
-use super::advice;
-
-/// Judges the `outlook` of a node that is at `location`, and does or does not trust `silence`.
+/// Judges the `outlook` of a node that is at `location`.
 ///
 /// A node that holds every blob needs nothing else. Any other needs the count for a healthy slot,
-/// and a stream or silence for one in which most validators keep quiet.
-pub(super) fn judge_grounds(outlook: Outlook, location: &Location, silence: Silence) -> Finding {
+/// and a stream for one in which most validators keep quiet.
+pub(super) fn judge_grounds(outlook: Outlook, location: &Location) -> Finding {
     let (grounds, widen) = (outlook.grounds, how_to_widen(location.protocol));
-    let lacks = |ground| grounds.has_roll_call() && !grounds.contains(ground);
-    let lacks_silence = silence == Silence::Trust && lacks(Ground::Silence);
     Check::Grounds.failed(match outlook.abstention {
         Some(why @ Abstention::ThinView { .. }) => format!("{why}; {widen}"),
-        _ if lacks_silence && !location.protocol.are_sure() => {
-            let advice = advice(location, None);
-            format!(
-                "`silence` is out of reach while the node cannot tell its own address; {advice}"
-            )
-        }
-        _ if lacks_silence || lacks(Ground::Counted) => {
+        _ if grounds.has_roll_call() && !grounds.contains(Ground::Counted) => {
             format!("the view is wide enough only for: {grounds}; {widen}")
         }
         _ => return Check::Grounds.passed(format!("the view can reach: {grounds}")),

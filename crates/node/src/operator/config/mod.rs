@@ -10,7 +10,7 @@ use std::time::Duration;
 use larkspur_gateway::ArchiveConfig;
 use larkspur_gateway::retrieval::custodians::read_mbit_min;
 use larkspur_protocol::NodeSettings;
-use larkspur_text::json::{Hex, NetworkJson};
+use larkspur_text::json::{Hex, NetworkJson, RetiredSilence};
 use larkspur_wire::{Network, Timing, Validator};
 use serde::{Deserialize, Serialize};
 
@@ -21,10 +21,6 @@ use crate::error::InvalidSetting;
 const ON_DENIAL_ADVICE: &str = "has been removed, so delete this line. A member that is denied now \
     always fetches the whole blob, and a builder makes its blobs small enough for that: see \
     `holdable_bytes` in deploy/node.toml";
-
-const LEAD_ADVICE: &str = "is needed where `network.silence` is \"trust\": set it to the seconds by \
-    which anybody can know a slot's randomness before its announcement is due. That is 4 if the chain \
-    takes it from the block before, and more if from an earlier epoch";
 
 /// Why a configuration file was refused.
 #[derive(Debug, thiserror::Error)]
@@ -80,10 +76,11 @@ pub struct Config {
     /// A key that has been removed. It is still read, so that the error can say what to do.
     #[serde(default, skip_serializing)]
     pub on_denial: Option<String>,
-    /// Whether a node takes part in `network.silence` as a listener. By default it does.
-    pub silence: Option<Silence>,
-    /// For how many seconds before a slot's announcement is due anybody can know its randomness. Only
-    /// silence rests on it, and no default would be safe on every chain.
+    /// A retired key, which a file may still have if it turns silence off.
+    #[serde(default, skip_serializing)]
+    pub silence: RetiredSilence,
+    /// A retired key, which has no effect.
+    #[serde(default, skip_serializing)]
     pub randomness_lead_s: Option<u32>,
     /// In which slots a node fetches the whole blob after its verdict, without being asked.
     #[serde(default)]
@@ -143,7 +140,7 @@ impl Config {
             data_dir,
             custody_s: None,
             on_denial: None,
-            silence: None,
+            silence: RetiredSilence,
             randomness_lead_s: None,
             confirm: Confirm::default(),
             holdable_bytes: None,
@@ -198,30 +195,14 @@ impl Config {
         })
     }
 
-    /// Whether a node may pass by silence: its network trusts that, and its operator has not declined.
-    pub fn silence(&self) -> larkspur_wire::Silence {
-        match self.silence {
-            Some(Silence::Ignore) => larkspur_wire::Silence::Ignore,
-            Some(Silence::Trust) | None => Network::from(self.network).silence,
-        }
-    }
-
     /// What a node is set to.
-    pub fn node_settings(&self) -> Result<NodeSettings, InvalidSetting> {
-        let lead_s = match (self.randomness_lead_s, self.silence()) {
-            (None, larkspur_wire::Silence::Trust) => {
-                return Err(InvalidSetting::new("randomness_lead_s", LEAD_ADVICE));
-            }
-            (lead_s, _) => lead_s.unwrap_or(0),
-        };
-        Ok(NodeSettings {
+    pub fn node_settings(&self) -> NodeSettings {
+        NodeSettings {
             retention: self.custody_s.map(Duration::from_secs),
-            ignores_silence: self.silence == Some(Silence::Ignore),
-            randomness_lead: Duration::from_secs(lead_s.into()),
             confirm: self.confirm.into(),
             holdable_bytes: self.holdable_bytes,
             ..NodeSettings::default()
-        })
+        }
     }
 
     /// Writes the configuration as the text of a file.
@@ -285,7 +266,6 @@ impl Config {
                 "custody_s",
                 "must be left out: it would cut short what `network.custody_s` promises",
             ),
-            (self.randomness_lead_s <= Some(1800), "randomness_lead_s", "must be at most 1800"),
             (is_rate(link.up_mbit), "link.up_mbit", rate),
             (is_rate(link.down_mbit), "link.down_mbit", rate),
             (gateway.read_mbit.is_none_or(is_rate), "gateway.read_mbit", rate),

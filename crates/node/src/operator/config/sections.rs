@@ -23,28 +23,18 @@ const NO_ADDRESS: &str = "the record has no IP address or no UDP port; its node 
 /// The port that rollups expect a gateway on.
 pub const HTTP_PORT: u16 = 3100;
 
-/// The values of a node's own `silence`, which can only decline what `network.silence` allows.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Silence {
-    /// Say "available" by silence if the network trusts it.
-    Trust,
-    /// Never do so. [`larkspur_protocol::NodeSettings::ignores_silence`] says what that gains and costs.
-    Ignore,
-}
-
 /// The values of `confirm`, which [`larkspur_protocol::Confirm`] explains.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Confirm {
     /// Only when asked.
     ///
-    /// A member then saves the download of a full blob after each pass by silence, which did not
-    /// speed up the next slot: its p99 was 2,717 ms against 2,719 (simulated). It is off because a
-    /// member that was fooled would never find out. Turn it on only where that traffic cannot be
+    /// A member then saves the download of a full blob after each `unproven`, which did not speed up
+    /// the next slot: its p99 was 2,717 ms against 2,719 (simulated). It is off because the member
+    /// would never find out whether the blob was there. Turn it on only where that traffic cannot be
     /// afforded. See `journal/holding.md`.
     Never,
-    /// As a member that passed by silence, or was denied.
+    /// As a member that was `unproven`.
     #[default]
     AsNeeded,
     /// In every slot.

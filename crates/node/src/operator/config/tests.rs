@@ -32,7 +32,7 @@ fn every_mistake_is_refused_with_its_key() {
         ("grid = 512", "grid = 500", "network.grid"),
         ("\nconfirm = ", "\non_denial = \"download\"\nconfirm = ", "`on_denial`: has been removed"),
         ("\nconfirm = ", "\nsilence = \"golden\"\nconfirm = ", "silence"),
-        ("\nsilence = \"ignore\"", "\nsilence = \"golden\"", "network.silence"),
+        ("\n[network]\n", "\n[network]\nsilence = \"golden\"\n", "network.silence"),
         ("member_down_mbit = 50", "member_down_mbit = 0", "network.member_down_mbit"),
         ("\nconfirm = ", "\ncustody_s = 7200\nconfirm = ", "`custody_s`: must be at most"),
         ("custody_s = 3600", "custody_s = 60", "custody_s is 60, and must be from 3600 to 86400"),
@@ -63,32 +63,19 @@ fn only_a_gateway_needs_a_patience_that_fits_long_slots() {
     }
 }
 
-/// The documented file with these lines at its top, and this `silence` in its network, if any.
-fn with_silence(own_lines: &str, of_network: Option<&str>) -> Config {
-    let line = of_network.map_or(String::new(), |value| format!("\nsilence = {value:?}"));
-    let text = EXAMPLE.replace("\nsilence = \"ignore\"", &line);
-    Config::parse(&format!("{own_lines}\n{text}")).unwrap()
-}
-
 #[test]
-fn a_node_trusts_silence_only_if_its_network_does_and_its_operator_has_not_declined() {
-    for own in ["", "silence = 'trust'", "silence = 'ignore'"] {
-        for of_network in [None, Some("ignore"), Some("trust")] {
-            let config = with_silence(&format!("{own}\nrandomness_lead_s = 4"), of_network);
-            let has_declined = own.contains("ignore");
-            let trusts = config.silence() == larkspur_wire::Silence::Trust;
-            assert_eq!(trusts, of_network == Some("trust") && !has_declined);
-            assert_eq!(config.node_settings().unwrap().ignores_silence, has_declined);
-        }
+fn silence_may_be_off_and_is_refused_when_on() {
+    let parse = |own: &str, of_network: &str| {
+        let text = EXAMPLE.replace("\n[network]\n", &format!("\n[network]\n{of_network}\n"));
+        Config::parse(&format!("{own}\n{text}"))
+    };
+    let off = parse("silence = 'ignore'\nrandomness_lead_s = 4", "silence = 'ignore'").unwrap();
+    assert_eq!(off.to_toml(), parse("", "").unwrap().to_toml());
+    let on = "silence = 'trust'";
+    for (refused, key) in [(parse(on, ""), "`silence`"), (parse("", on), "`network.silence`")] {
+        let error = refused.unwrap_err().to_string();
+        assert!(error.contains(key) && error.ends_with("and only then upgrade any"), "{error}");
     }
-}
-
-#[test]
-fn a_node_that_trusts_silence_must_be_told_how_early_the_randomness_is_out() {
-    let refusal = with_silence("", Some("trust")).node_settings().unwrap_err().to_string();
-    assert!(refusal.contains("randomness_lead_s"), "{refusal}");
-    assert!(with_silence("silence = 'ignore'", Some("trust")).node_settings().is_ok());
-    assert!(with_silence("", None).node_settings().is_ok());
 }
 
 #[test]

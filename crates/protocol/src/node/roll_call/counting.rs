@@ -22,7 +22,6 @@ use super::ahead::Ahead;
 use super::class_of;
 use super::pace::Pace;
 use super::reminders::Reminders;
-use super::vouching::vouching_gap;
 use crate::endpoint::Env;
 use crate::node::context::{Addressed, Estimate, SlotContext};
 use crate::node::timers::{Timer, Timers};
@@ -47,19 +46,11 @@ pub(super) struct Counting {
     reminders: Reminders,
     /// The share of yeses below which a count of custodians that has vouchers sends no more batches.
     least_share: f64,
-    /// Each band's vouchers in the order in which they speak, if they do so in turn.
-    arcs: Vec<Vec<Validator>>,
-    /// How long each of them takes to speak to all its listeners.
-    vouching_takes: Duration,
-    /// Whether enough of those whose turn is surely past have said "yes" for the count to pass.
-    are_vouchers_enough: bool,
     /// See [`Schedule::samples_first`], and whether its polls are waiting for that now.
     samples_first: bool,
     awaits_samples: bool,
     /// How many more times it may ask those who have not answered, and who is left this time.
     repeats: usize,
-    /// Whether silence can stand in for a count that is failing, and needs the link that repeats would take.
-    has_window: bool,
     repeating: VecDeque<Peer>,
     polled_at: Time,
     /// Whether every peer has had its turn.
@@ -85,11 +76,10 @@ impl Counting {
                 .map(|band| numbers(slot.custodians.all(band)))
                 .collect()
         };
-        let arcs = arcs(env, slot, class);
-        let vouchers = FxHashSet::from_iter(arcs.iter().flatten().copied());
+        let vouchers = vouchers(env, slot, class);
         let is_voucher = |peer| vouchers.contains(&Validator(peer));
-        let mut count: AnyCount = match (question, slot.info.validators.count_limits(&slot.network))
-        {
+        let limits = slot.info.validators.count_limits(&env.network());
+        let mut count: AnyCount = match (question, limits) {
             (Question::Member, None) => Box::new(
                 Count::of_members(&mut env.rng, &premises, numbers(&slot.info.committee))
                     .beginning_with(is_voucher),
@@ -110,21 +100,16 @@ impl Counting {
         let polled: Vec<_> =
             turns.filter(|&peer| env.view().is_validated(Validator(peer))).collect();
         let is_vouched = question == Question::Custodian && !vouchers.is_empty();
-        let vouching_gap = vouching_gap(&slot.info, class);
         let counting = Self {
-            vouching_takes: vouching_gap.unwrap_or_default() * vouchers.len() as u32,
             least_share: if is_vouched { least_share(&count) } else { 0.0 },
-            arcs: if vouching_gap.is_some() { arcs } else { Vec::new() },
-            are_vouchers_enough: false,
             reminders: Reminders::new(polled.clone(), count.polls_needed(ANSWERED_SHARE)),
             poll: Poll { slot: slot.info.slot, question, header, nonce: env.rng.random() },
             premises,
-            pace: Pace::new(Timer::Poll, schedule.poll_gap, env.now()),
+            pace: Pace::new(schedule.poll_gap, env.now()),
             gap: schedule.poll_gap,
-            hasty_gap: schedule.hasty_poll_gap.unwrap_or(schedule.poll_gap),
+            hasty_gap: schedule.hasty_poll_gap,
             ahead: schedule.polls_ahead.then(|| Ahead::new(&premises, class, &count)),
             repeats: POLL_REPEATS,
-            has_window: slot.network.trusts_silence(),
             samples_first: schedule.samples_first,
             awaits_samples: false,
             repeating: VecDeque::new(),
@@ -140,7 +125,7 @@ impl Counting {
     pub fn expect(&mut self, now: Time, estimate: &Estimate, count: &AnyCount) {
         self.awaits_samples =
             self.samples_first && estimate.lacks_samples && now >= estimate.out_at;
-        self.reminders.out_at = Some(estimate.out_at + self.vouching_takes);
+        self.reminders.out_at = Some(estimate.out_at);
         self.ahead.iter_mut().for_each(|ahead| ahead.revise(now, estimate, count));
     }
 
@@ -162,9 +147,6 @@ impl Counting {
             return None;
         }
         if self.is_through && self.repeating.is_empty() {
-            if self.has_window && self.is_failing(count) {
-                return None;
-            }
             self.begin_repeat(env.now(), timers)?;
         }
         self.pace.set_gap(if !is_ahead && self.is_failing(count) {
@@ -240,24 +222,6 @@ impl Counting {
         self.reminders.answered(peer);
     }
 
-    /// Judges the vouchers whose turn is surely past: in each band, the first half as many as have been heard.
-    /// That goes by no clock, so neither a queue nor a late band passes for silence.
-    pub fn review_vouchers(&mut self) {
-        let heard = |arc: &[Validator]| arc.iter().filter(|peer| self.has_heard(peer.0)).count();
-        let (mut turns, mut yeses) = (0, 0);
-        for arc in &self.arcs {
-            let past = &arc[..heard(arc).div_ceil(2)];
-            turns += past.len();
-            yeses += heard(past);
-        }
-        self.are_vouchers_enough = yeses as f64 > self.least_share * turns as f64;
-    }
-
-    /// Whether its vouchers show that the count is going to pass.
-    pub fn is_on_course(&self) -> bool {
-        self.are_vouchers_enough && !self.is_through
-    }
-
     /// Whether `peer` has said "yes".
     pub fn has_heard(&self, peer: Peer) -> bool {
         self.answered.contains(&peer)
@@ -282,7 +246,7 @@ impl Counting {
     }
 
     /// Whether `count` has had fewer yeses than colluders alone could have given.
-    pub fn is_failing(&self, count: &AnyCount) -> bool {
+    fn is_failing(&self, count: &AnyCount) -> bool {
         let (polled, yeses) = count.progress();
         yeses * (self.premises.validators as usize) < polled * self.premises.colluders as usize
     }
@@ -294,8 +258,8 @@ fn least_share(count: &AnyCount) -> f64 {
     Vec::from_iter(0..100).partition_point(is_too_few) as f64 / 100.0 - LUCKY_SHARE
 }
 
-/// Those who vouch to this node, which is of this `class`, in each group that it counts.
-fn arcs(env: &Env, slot: &SlotContext, class: Class) -> Vec<Vec<Validator>> {
+/// Those who vouch to this node, which is of this `class`.
+fn vouchers(env: &Env, slot: &SlotContext, class: Class) -> FxHashSet<Validator> {
     let groups = match slot.info.question_of(class) {
         Question::Member => vec![&slot.info.committee[..]],
         Question::Custodian => {
@@ -303,5 +267,6 @@ fn arcs(env: &Env, slot: &SlotContext, class: Class) -> Vec<Vec<Validator>> {
         }
     };
     let (arc, me) = (arc(&env.network(), &slot.info, class), env.me().validator);
-    groups.iter().map(|group| Ring::new(&slot.info, group, arc).vouchers(me).collect()).collect()
+    let of_group = |group| Vec::from_iter(Ring::new(&slot.info, group, arc).vouchers(me));
+    groups.into_iter().flat_map(of_group).collect()
 }

@@ -1,4 +1,4 @@
-//! Taking turns at an even pace.
+//! Sending polls at an even pace.
 
 use std::time::Duration;
 
@@ -11,13 +11,12 @@ use crate::tuning::roll_call::{CATCH_UP_MAX, STEP};
 pub(super) struct Pace {
     gap: Duration,
     due: Time,
-    timer: Timer,
 }
 
 impl Pace {
-    /// A pace whose first turn is due at `from`, and which waits on `timer`.
-    pub fn new(timer: Timer, gap: Duration, from: Time) -> Self {
-        Self { gap, due: from, timer }
+    /// A pace whose first turn is due at `from`.
+    pub fn new(gap: Duration, from: Time) -> Self {
+        Self { gap, due: from }
     }
 
     /// Changes the time between the turns after the next.
@@ -30,7 +29,7 @@ impl Pace {
         self.due = self.due.max(now - CATCH_UP_MAX);
         if self.due > now {
             let next_burst = self.due.max(now + STEP);
-            timers.set(self.timer, Time::earliest([timers.get(self.timer), Some(next_burst)]));
+            timers.set(Timer::Poll, Time::earliest([timers.get(Timer::Poll), Some(next_burst)]));
             return false;
         }
         self.due = self.due + self.gap;

@@ -4,20 +4,16 @@
 //! A poll is kept until this node can say "yes" to it, so that nobody has to guess when to ask.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use larkspur_verdict::{Class, Question, Standing};
 use larkspur_wire::vouching::{Ring, arc};
-use larkspur_wire::{HeaderTag, Message, Network, Poll, SlotInfo, Time, Validator};
+use larkspur_wire::{HeaderTag, Message, Network, Poll, SlotInfo, Validator};
 use rustc_hash::FxHashMap;
 
 use super::class_of;
-use super::pace::Pace;
 use crate::endpoint::Env;
 use crate::machine::Dropped;
 use crate::node::context::Addressed;
-use crate::node::timers::{Timer, Timers};
-use crate::tuning::roll_call::VOUCHING_TAKES;
 
 /// The listeners of one `class` to whom `voucher` vouches. `mates` are all the custodians of its band.
 pub fn vouched_to(
@@ -36,20 +32,7 @@ pub fn vouched_to(
         Class::Other => info.validators.numbers(),
     };
     let listeners = candidates.iter().copied().filter(|&peer| class_of(info, peer) == class);
-    let ring = Ring::new(info, group, arc(network, info, class));
-    if vouching_gap(info, class).is_none() {
-        return ring.listeners(voucher, listeners);
-    }
-    let mut steps = Vec::from_iter(ring.steps(voucher, listeners));
-    steps.sort_unstable();
-    steps.into_iter().rev().map(|(_, listener)| listener).collect()
-}
-
-/// The time between a voucher's yeses to the listeners of this `class`, if those are too many to be told at once.
-/// Each of them then hears a band's vouchers in the order of their arc, and can soon tell what share of them works.
-pub(super) fn vouching_gap(info: &SlotInfo, class: Class) -> Option<Duration> {
-    ((class, info.question_of(class)) == (Class::Other, Question::Custodian))
-        .then(|| info.timing.hasten(VOUCHING_TAKES) / info.validators.len() as u32)
+    Ring::new(info, group, arc(network, info, class)).listeners(voucher, listeners)
 }
 
 /// The yeses that this node is to give one class of listeners.
@@ -58,8 +41,6 @@ pub(super) struct Yeses {
     question: Question,
     /// The listeners that have yet to be vouched to, next last.
     unasked: Vec<Validator>,
-    /// The pace of those yeses, if they have [one](vouching_gap).
-    pace: Option<Pace>,
     /// How many polls each has sent.
     pollers: FxHashMap<Validator, u8>,
     /// The polls, in the order in which they came.
@@ -74,14 +55,11 @@ impl Yeses {
         class: Class,
         mut unasked: Vec<Validator>,
     ) -> Self {
-        let pace = vouching_gap(info, class).map(|gap| Pace::new(Timer::Vouch, gap, Time::ZERO));
-        if pace.is_none() {
-            // In one order, all vouchers would reach each listener at the same moment.
-            let turn = voucher.0 as usize % unasked.len().max(1);
-            unasked.rotate_left(turn);
-        }
+        // In one order, all vouchers would reach each listener at the same moment.
+        let turn = voucher.0 as usize % unasked.len().max(1);
+        unasked.rotate_left(turn);
         let (slot, question) = (info.slot, info.question_of(class));
-        Self { slot, question, unasked, pace, pollers: FxHashMap::default(), kept: VecDeque::new() }
+        Self { slot, question, unasked, pollers: FxHashMap::default(), kept: VecDeque::new() }
     }
 
     /// Keeps the poll of a peer that has sent fewer than `most` before.
@@ -94,15 +72,8 @@ impl Yeses {
     }
 
     /// The next "yes" that a node with this `standing` owes.
-    pub fn next(
-        &mut self,
-        standing: Standing<HeaderTag>,
-        env: &Env,
-        timers: &Timers,
-    ) -> Option<Addressed> {
+    pub fn next(&mut self, standing: Standing<HeaderTag>, env: &Env) -> Option<Addressed> {
         if let Standing::Holds(header) = standing
-            && !self.unasked.is_empty()
-            && self.pace.as_mut().is_none_or(|pace| pace.take_turn(env.now(), timers))
             && let Some(to) = std::iter::from_fn(|| self.unasked.pop())
                 .find(|&peer| env.view().is_validated(peer))
         {

@@ -1,8 +1,6 @@
 //! Decoding this node's columns from their pieces, and checking them against the manifest.
 //!
-//! This runs on the worker cores, because it must not hold up the node's "not yet"s. Decoding a
-//! wide band takes as long as the silence that convinces a listener, and by holding back one piece
-//! the builder can make every denier begin at the same moment. Nor must it hold up the verdict: the
+//! This runs on the worker cores, because it must not hold up the node's relaying or its verdict: the
 //! widest band takes most of a member's margin before the deadline.
 
 use std::sync::Arc;

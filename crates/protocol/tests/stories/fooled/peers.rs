@@ -1,5 +1,5 @@
-//! The deniers are up and their chains and clocks are right, but the protocol itself keeps their words
-//! from the listener. No datagram is lost, and the blob is withheld under one header.
+//! The starved are out of step with the listener, or have forgotten it. No datagram is lost, and the blob is
+//! withheld under one header.
 
 use std::sync::{Arc, OnceLock};
 
@@ -17,27 +17,21 @@ fn followed_by(next: u64, class: Class, seed: usize) -> Verdict {
     let setting = Setting::full();
     let mut world = World::new(setting, class, SOUND, seed, -40_000);
     world.start(world.listener, -LAG_MS, |_| true);
-    world.start_deniers();
+    world.start_starved();
     world.run_until(-8000);
-    world.tell_deniers(&setting.info);
+    world.tell_starved(&setting.info);
     world.run_until(-8000 + LAG_MS);
     world.tell_listener(&setting.info);
     world.run_until(LAG_MS);
     world.seed(world.listener, &setting.withheld);
     world.run_until(4000);
     let next = (*setting.population.chain.slot(next)).clone();
-    world.tell_deniers(&SlotInfo { start: setting.info.start + SLOT, ..next }.into());
+    world.tell_starved(&SlotInfo { start: setting.info.start + SLOT, ..next }.into());
     world.play_out()
 }
 
 #[test]
-fn control_a_listener_that_is_a_second_behind_hears_its_deniers() {
-    let fooled = |class| available("slot 1 follows", |seed| followed_by(1, class, seed));
-    assert_eq!([Class::Member, Class::Other].map(fooled), [0; 2]);
-}
-
-#[test]
-fn a_listener_that_is_a_second_behind_hears_its_deniers_though_a_slot_number_is_skipped() {
+fn a_listener_that_is_a_second_behind_is_not_fooled_though_a_slot_number_is_skipped() {
     let fooled = |class| available("slot 2 follows", |seed| followed_by(2, class, seed));
     assert_eq!([Class::Member, Class::Other].map(fooled), [0; 2]);
 }
@@ -46,11 +40,11 @@ fn a_listener_that_is_a_second_behind_hears_its_deniers_though_a_slot_number_is_
 fn with_holders(served: usize, seed: usize) -> Verdict {
     let setting = Setting::full();
     let mut world = World::new(setting, Class::Member, SOUND, seed, -40_000);
-    world.served = world.deniers().into_iter().take(served).collect();
+    world.served = world.starved().into_iter().take(served).collect();
     world.start(world.listener, 0, |_| true);
-    world.start_deniers();
+    world.start_starved();
     world.run_until(-8000);
-    world.tell_deniers(&setting.info);
+    world.tell_starved(&setting.info);
     world.tell_listener(&setting.info);
     world.run_until(0);
     world.seed(world.listener, &setting.withheld);
@@ -76,12 +70,12 @@ fn a_member_is_not_fooled_if_honest_peers_alone_begin_to_take_280_ms_longer() {
     assert_eq!(available("a detour", story), 0);
 }
 
-/// Everybody is told of the slot on time, but for the deniers, who are told of it `late_ms` later.
+/// Everybody is told of the slot on time, but for the starved, who are told of it `late_ms` later.
 fn announced_late(late_ms: i64, seed: usize) -> Verdict {
     let setting = Setting::full();
     let mut world = World::new(setting, Class::Member, SOUND, seed, -40_000);
     world.start(world.listener, 0, |_| true);
-    world.start_deniers();
+    world.start_starved();
     world.run_until(-8000);
     world.tell_listener(&setting.info);
     let mut steps = [(0, true), (late_ms - 8000, false)];
@@ -90,23 +84,18 @@ fn announced_late(late_ms: i64, seed: usize) -> Verdict {
         world.run_until(at);
         match is_seeding {
             true => world.seed(world.listener, &setting.withheld),
-            false => world.tell_deniers(&setting.info),
+            false => world.tell_starved(&setting.info),
         }
     }
     world.play_out()
 }
 
 #[test]
-fn control_deniers_that_are_told_of_the_slot_four_seconds_late_are_heard() {
-    assert_eq!(available("told 4 s late", |seed| announced_late(4000, seed)), 0);
-}
-
-#[test]
-fn deniers_that_have_not_been_told_of_the_slot_are_not_taken_to_consent() {
+fn custodians_that_were_not_told_of_the_slot_fool_nobody() {
     assert_eq!(available("told 12.5 s late", |seed| announced_late(12_500, seed)), 0);
 }
 
-/// A member has met its deniers by hellos. It is out of the validator set for the `away` slots before
+/// A member has met the starved by hellos. It is out of the validator set for the `away` slots before
 /// the one under test, and its node runs throughout. The set that has it again is named 32 s ahead.
 fn rejoined(away: u64, link: Link, seed: usize) -> Verdict {
     const BACK: u64 = 310;
@@ -115,11 +104,11 @@ fn rejoined(away: u64, link: Link, seed: usize) -> Verdict {
     let (population, announced_ms) =
         (&setting.population, |slot: u64| -8000 - 12_000 * (BACK - slot) as i64);
     let mut world = World::new(setting, Class::Member, link, seed, announced_ms(0) - 30_000);
-    let (listener, deniers) = (world.listener, world.deniers());
-    world.start(listener, 0, |who| !deniers.contains(&who));
+    let (listener, starved) = (world.listener, world.starved());
+    world.start(listener, 0, |who| !starved.contains(&who));
     world.have_peers_files = false;
-    world.start_deniers();
-    world.introduce(deniers.clone());
+    world.start_starved();
+    world.introduce(starved.clone());
     world.run_until(announced_ms(0));
 
     let set = |first_slot, has_listener: bool| {
@@ -133,7 +122,7 @@ fn rejoined(away: u64, link: Link, seed: usize) -> Verdict {
             true => world.run_until(announced_ms(slot)),
             false => world.skip_to(announced_ms(slot)),
         }
-        for &who in deniers.iter().chain([&listener]) {
+        for &who in starved.iter().chain([&listener]) {
             let named = sets.iter().filter(|set| set.first_slot() == slot + 2);
             named.for_each(|set| world.give(who, Input::Validators(set.clone())));
             let decided = slot.checked_sub(1).map(|slot| Input::Decided { slot, accepted: None });
@@ -143,7 +132,7 @@ fn rejoined(away: u64, link: Link, seed: usize) -> Verdict {
         let mut info = SlotInfo { validators, ..(*population.chain.slot(slot)).clone() };
         info.committee.retain(|&it| info.validators.contains(it));
         let info = Arc::new(info);
-        world.tell_deniers(&info);
+        world.tell_starved(&info);
         world.tell_listener(&info);
     }
     world.run_until(0);
@@ -157,13 +146,7 @@ const BEHIND_NAT: Link = Link { has_other_source_port: true, ..SOUND };
 const FAR_AWAY: Link = Link { one_way_ms: (170, 195), ..SOUND };
 
 #[test]
-fn control_a_validator_that_was_out_of_the_set_for_minutes_hears_its_deniers() {
-    let fooled = |link: Link| available("20 slots", |seed| rejoined(20, link.clone(), seed));
-    assert_eq!([BEHIND_NAT, FAR_AWAY].map(fooled), [0; 2]);
-}
-
-#[test]
-fn a_validator_that_was_out_of_the_set_for_an_hour_does_not_count_on_peers_that_forgot_it() {
+fn a_validator_that_was_out_of_the_set_for_an_hour_is_not_fooled() {
     let fooled = |link: Link| available("305 slots", |seed| rejoined(305, link.clone(), seed));
     assert_eq!([BEHIND_NAT, FAR_AWAY].map(fooled), [0; 2]);
 }

@@ -50,8 +50,7 @@ impl Setting {
             let key = SecretKey::from_seed(&seed);
             let public = key.public();
             Arc::new(Cheap(key, public))
-        })
-        .trusting_silence();
+        });
         population.network.committee = 400;
         population.network.samples = 75;
         population.network.side = Side::new(side).unwrap();

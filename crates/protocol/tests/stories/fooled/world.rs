@@ -1,6 +1,7 @@
-//! One listener and its deniers, all real nodes, among scripted colluders and scripted honest holders.
+//! One listener and the *starved*, who are the honest custodians of the withheld bands. Those are all real
+//! nodes, among scripted colluders and scripted honest holders.
 //!
-//! Three in five collude, and one in twenty is down. The builder withholds half of the bands and one
+//! Three in five collude and say "yes" to every poll, and one in twenty is down. The builder withholds half of the bands and one
 //! more. Times are true ones, in milliseconds from the start of the slot under test.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,8 +13,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use larkspur_grid::LineId;
 use larkspur_protocol::{AddressBook, Endpoint, Input, Machine, Node, NodeSettings, Output, View};
-use larkspur_verdict::Class;
-use larkspur_wire::{Datagram, HEADERS_BYTES, Message, Silence, SlotInfo, Time, Verdict};
+use larkspur_verdict::{Class, Question};
+use larkspur_wire::{Datagram, HEADERS_BYTES, Message, SlotInfo, Time, Verdict};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -21,8 +22,6 @@ pub use super::setting::Setting;
 use super::setting::{colludes, is_up};
 use crate::support::{Disk, Fixtures, LINK, Who, answer_to, ms};
 
-/// The truth about this chain's `randomness_lead_s`.
-pub const LEAD_MS: i64 = 4000;
 /// How many listeners play each story.
 pub const SEEDS: usize = 3;
 
@@ -79,18 +78,16 @@ pub struct World {
     pub setting: &'static Setting,
     pub listener: Who,
     pub link: Link,
-    /// Whether the builder is honest. Every honest peer then holds its columns, and colluders are silent.
+    /// Whether the builder is honest. Every honest peer then holds its columns.
     pub is_honest: bool,
     /// Whether colluders serve the listener its samples of the withheld blob.
     pub serves_samples: bool,
-    /// Whether the deniers have the listener's address from their operators, and not from its hellos.
+    /// Whether the starved have the listener's address from their operators, and not from its hellos.
     pub have_peers_files: bool,
-    /// How many copies of each pong colluders send, if it is due at that time.
+    /// How many copies of each "yes" colluders send, if it is due at that time.
     pub copies: fn(i64) -> usize,
-    /// The honest custodians of withheld bands whom the builder serves all the same. Colluders then say "yes" too.
+    /// The honest custodians of withheld bands whom the builder serves all the same.
     pub served: BTreeSet<Who>,
-    /// Who is started with the default configuration, which has silence off. All others trust it.
-    pub has_silence_off: fn(&Self, Who) -> bool,
     hosts: BTreeMap<Who, Host>,
     events: BTreeMap<(Time, u64), Event>,
     events_made: u64,
@@ -128,7 +125,6 @@ impl World {
             have_peers_files: true,
             copies: |_| 1,
             served: BTreeSet::new(),
-            has_silence_off: |_, _| false,
             hosts: BTreeMap::new(),
             events: BTreeMap::new(),
             events_made: 0,
@@ -141,13 +137,13 @@ impl World {
         }
     }
 
-    /// A world at -8 s, in which everybody knows everybody, and the deniers have been told of the slot.
+    /// A world at -8 s, in which everybody knows everybody, and the starved have been told of the slot.
     pub fn usual(setting: &'static Setting, class: Class, link: Link, seed: usize) -> Self {
         let mut world = Self::new(setting, class, link, seed, -40_000);
         world.start(world.listener, 0, |_| true);
-        world.start_deniers();
+        world.start_starved();
         world.run_until(-8000);
-        world.tell_deniers(&setting.info);
+        world.tell_starved(&setting.info);
         world
     }
 
@@ -169,7 +165,7 @@ impl World {
     }
 
     /// The honest custodians of the withheld bands.
-    pub fn deniers(&self) -> Vec<Who> {
+    pub fn starved(&self) -> Vec<Who> {
         self.honest(true)
     }
 
@@ -180,13 +176,11 @@ impl World {
 
     /// Starts a node in place of any that `who` had, and joins it to the chain with no slots.
     pub fn start(&mut self, who: Who, clock_ms: i64, knows: impl FnMut(Who) -> bool) {
-        let (population, randomness_lead) = (&self.setting.population, ms(LEAD_MS as u64));
+        let population = &self.setting.population;
         // As with a full blob, nobody can hold it before the deadline.
-        let settings = NodeSettings { randomness_lead, holdable_bytes: Some(0), ..<_>::default() };
+        let settings = NodeSettings { holdable_bytes: Some(0), ..<_>::default() };
         let mut setup = population.setup(who, knows);
         setup.secret = self.rng.random();
-        let is_off = (self.has_silence_off)(self, who);
-        setup.network.silence = if is_off { Silence::default() } else { Silence::Trust };
         if who != self.listener && !self.have_peers_files {
             static EMPTY: OnceLock<Arc<AddressBook>> = OnceLock::new();
             setup.view = View::new(EMPTY.get_or_init(Arc::default).clone(), |_| false);
@@ -199,15 +193,15 @@ impl World {
         self.give(who, Input::Joined(Vec::new()));
     }
 
-    pub fn start_deniers(&mut self) {
+    pub fn start_starved(&mut self) {
         let listener = self.listener;
-        for who in self.deniers() {
+        for who in self.starved() {
             self.start(who, 0, |it| it == listener);
         }
     }
 
-    pub fn tell_deniers(&mut self, info: &Arc<SlotInfo>) {
-        self.deniers().into_iter().for_each(|who| self.give(who, Input::Slot(info.clone())));
+    pub fn tell_starved(&mut self, info: &Arc<SlotInfo>) {
+        self.starved().into_iter().for_each(|who| self.give(who, Input::Slot(info.clone())));
     }
 
     pub fn tell_listener(&mut self, info: &Arc<SlotInfo>) {
@@ -226,9 +220,9 @@ impl World {
         }
     }
 
-    /// Has the builder give all the deniers the columns of its second header.
+    /// Has the builder give all the starved the columns of its second header.
     pub fn seed_rival(&mut self) {
-        self.deniers().into_iter().for_each(|who| self.seed(who, &self.setting.rival));
+        self.starved().into_iter().for_each(|who| self.seed(who, &self.setting.rival));
     }
 
     /// Has discovery name `peers` to the listener, four in a millisecond.
@@ -402,22 +396,22 @@ impl World {
             return self.schedule(self.now + self.one_way[to], Event::Give(to, input));
         }
         let is_holder = is_up(to) && !self.lacks(to) && !self.has_moved();
-        let is_helper = colludes(to) && !self.is_honest;
+        let is_colluder = colludes(to);
         let Ok(Datagram::FromPeer(datagram)) = Datagram::decode(bytes) else { return };
         let at = self.now + 2 * self.one_way[to];
         let answers = match datagram.message {
-            _ if !is_holder && !is_helper => Vec::new(),
+            _ if !is_holder && !is_colluder => Vec::new(),
             Message::Hello(hello) if !hello.is_settled => vec![answer_to(&hello).into()],
             Message::Ask { position, count, .. } if self.serves_samples => {
                 let columns = (position.column.0..).take(count.into());
                 columns.map(|it| withheld.sample(LineId::Row(position.row).position(it))).collect()
             }
-            Message::Poll(poll) if is_holder || !self.served.is_empty() => {
-                vec![Message::Yes { slot: poll.slot, nonce: poll.nonce }]
-            }
-            Message::Ping { slot, nonce } => {
-                let copies = if is_helper { (self.copies)(self.ms_of(at)) } else { 1 };
-                vec![Message::Pong { slot, nonce }; copies]
+            // An honest member has not counted a withheld blob, as the stories of members show.
+            Message::Poll(poll)
+                if is_colluder || self.is_honest || poll.question == Question::Custodian =>
+            {
+                let copies = if is_colluder { (self.copies)(self.ms_of(at)) } else { 1 };
+                vec![Message::Yes { slot: poll.slot, nonce: poll.nonce }; copies]
             }
             _ => Vec::new(),
         };
@@ -432,9 +426,6 @@ impl World {
 /// How many of the listeners that play `story` say "available".
 pub fn available(name: &str, story: impl Fn(usize) -> Verdict) -> usize {
     let verdicts: Vec<_> = (0..SEEDS).map(story).collect();
-    for Verdict { reason, heard, missing, .. } in &verdicts {
-        let (noes, allowed, missing) = (heard.noes, heard.noes_allowed, missing.len());
-        println!("{name}: {reason:?}, {noes} noes, {allowed} allowed, {missing} samples missing");
-    }
+    verdicts.iter().for_each(|verdict| println!("{name}: {verdict}"));
     verdicts.iter().filter(|it| it.is_available()).count()
 }

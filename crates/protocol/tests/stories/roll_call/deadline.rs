@@ -1,7 +1,7 @@
 //! A node that stalls at the worst moment neither records "available" nor votes after the deadline.
 
 use larkspur_protocol::{Counters, EventKind, Input, Machine, Output, Work};
-use larkspur_wire::{Reason, Time};
+use larkspur_wire::{Message, Reason, Time};
 
 use super::stage::{Peer, Stage};
 use crate::support::ms;
@@ -48,6 +48,8 @@ fn available_is_not_written_late_by_a_node_that_stalls_just_as_it_is_convinced()
     let (until, voter) = (stage.net.now + ms(4000), &mut stage.net.hosts[stage.voter]);
     voter.machine = Some(Box::new(Stalled(voter.machine.take().unwrap(), until)));
     stage.play(ms(100), yes);
+    // Any message has it judge the yeses that have come.
+    stage.net.say(stage.net.population.committee(0)[1], stage.voter, Message::Greet { slot: 0 });
     assert_eq!(stage.play_out(yes).reason, Reason::Late);
     assert!(passed(&stage));
 }

@@ -1,28 +1,22 @@
 //! The blob is withheld, colluders serve a victim its samples, and it is misled about its peers, its
 //! header or the time.
 
-use larkspur_protocol::{Endpoint, Input, Node, NodeSettings};
+use larkspur_protocol::Input;
 use larkspur_wire::{Message, NOTICE, Reason, SlotInfo};
 
-use super::stage::{NODES, Peer, Stage, announce_late, only_colluders, withholding};
+use super::stage::{
+    NODES, Peer, Stage, announce_late, healthy, only_colluders, with_rival, withholding,
+};
 use crate::support::{TestNet, answer_to, ms};
 
-/// A victim dates its view so much earlier, in case its clock and its chain are late.
-const SKEW: std::time::Duration = std::time::Duration::from_secs(3);
-
 #[test]
-fn a_victim_whose_samples_are_all_served_hears_the_honest_noes() {
+fn a_victim_whose_samples_are_all_served_is_not_fooled() {
     let verdict = Stage::new().play_out(withholding);
     assert_eq!((verdict.reason, verdict.missing.len()), (Reason::Unproven, 0));
-    assert!(verdict.heard.noes > verdict.heard.noes_allowed);
 }
 
 #[test]
-fn a_victim_is_not_fooled_whenever_its_deniers_get_another_blob() {
-    let with_rival = |who| match withholding(who) {
-        Peer::Lacks(delay) => Peer::HoldsRival(delay),
-        other => other,
-    };
+fn a_victim_is_not_fooled_whenever_starved_custodians_get_another_blob() {
     for before in [0, 500, 800, 1100, 2000].map(ms) {
         let mut stage = Stage::new();
         stage.play(before, withholding);
@@ -37,7 +31,7 @@ fn a_victim_that_knows_only_colluders_does_not_take_their_word() {
 }
 
 #[test]
-fn a_victim_whose_clock_is_behind_stops_listening_before_the_deniers_stop_speaking() {
+fn a_victim_whose_clock_is_behind_is_not_fooled() {
     let mut stage = Stage::with(
         |_| true,
         |net, voter| {
@@ -69,10 +63,10 @@ fn meeting_the_honest(
 }
 
 #[test]
-fn a_victim_does_not_count_on_witnesses_that_it_met_after_the_bands_were_known() {
+fn a_victim_is_not_fooled_whenever_it_meets_the_honest() {
     let late = |net: &mut TestNet| announce_late(net, ms(3000));
     let named = |net: &mut TestNet| {
-        net.now = net.now - SKEW;
+        net.now = net.now - ms(3000);
         let set = net.population.chain.sets[0].clone();
         net.population
             .clone()
@@ -83,7 +77,8 @@ fn a_victim_does_not_count_on_witnesses_that_it_met_after_the_bands_were_known()
         named(net);
         net.run_until(net.population.chain.start_of(0) - NOTICE + ms(100));
     };
-    assert!(meeting_the_honest(named, late).play_out(only_colluders).is_available());
+    assert!(meeting_the_honest(known, late).play_out(healthy).is_available(), "the control");
+    assert!(!meeting_the_honest(named, late).play_out(only_colluders).is_available());
     assert!(!meeting_the_honest(known, late).play_out(only_colluders).is_available());
     assert!(
         !meeting_the_honest(|net| net.begin(0), |_| {}).play_out(only_colluders).is_available()
@@ -103,15 +98,14 @@ fn a_count_does_not_pass_on_the_word_of_honest_nodes_that_colluders_have_picked(
 }
 
 #[test]
-fn a_victim_whose_clock_has_stepped_takes_nothing_from_silence() {
-    cov_mark::check!(silence_is_given_up);
+fn a_victim_whose_clock_has_stepped_is_not_fooled() {
     let mut stage = Stage::new();
     stage.net.give(stage.voter, Input::ClockStepped);
     assert_eq!(stage.play_out(only_colluders).reason, Reason::Unproven);
 }
 
 #[test]
-fn a_victim_whose_clock_is_ahead_hears_the_deniers_all_the_same() {
+fn a_victim_whose_clock_is_ahead_is_not_fooled() {
     // To the voter this is a late announcement. The slot starts three seconds later than it thinks.
     let mut stage = Stage::with(|_| true, |net, _| announce_late(net, ms(3000)));
     stage.start = stage.start + ms(3000);
@@ -119,8 +113,7 @@ fn a_victim_whose_clock_is_ahead_hears_the_deniers_all_the_same() {
 }
 
 #[test]
-fn a_victim_that_has_moved_takes_nothing_from_silence() {
-    cov_mark::check!(silence_is_given_up);
+fn a_victim_that_has_moved_is_not_fooled() {
     let mut stage = Stage::new();
     let moved: std::net::SocketAddr = ([10, 0, 9, 9], 9).into();
     stage.net.give(stage.voter, Input::Addresses(moved.into()));
@@ -128,7 +121,7 @@ fn a_victim_that_has_moved_takes_nothing_from_silence() {
 }
 
 #[test]
-fn a_victim_that_is_told_of_a_later_slot_too_soon_still_hears_its_deniers() {
+fn a_victim_that_is_told_of_a_later_slot_too_soon_is_not_fooled() {
     // Slot numbers may skip, and only colluders have been told of the next.
     let mut stage = Stage::new();
     stage.play(ms(1000), withholding);
@@ -138,24 +131,4 @@ fn a_victim_that_is_told_of_a_later_slot_too_soon_still_hears_its_deniers() {
     stage.epoch = |who| if who % 5 < 3 { 2 } else { 0 };
     let verdict = stage.play_out(withholding);
     assert_eq!(verdict.reason, Reason::Unproven);
-    assert!(verdict.heard.noes > verdict.heard.noes_allowed);
-}
-
-#[test]
-fn a_victim_does_not_count_on_witnesses_that_it_met_after_an_earlier_randomness() {
-    let passes = |randomness_lead| {
-        let restart = |net: &mut TestNet| {
-            net.now = net.now - SKEW;
-            let (voter, set) =
-                (net.population.committee(0)[0], net.population.chain.sets[0].clone());
-            let setup = net.population.setup(voter, |who| who % 5 < 3);
-            let settings =
-                NodeSettings { randomness_lead, holdable_bytes: Some(0), ..<_>::default() };
-            net.start(voter, Endpoint::new(setup, Node::new(settings)));
-            net.give(voter, Input::Validators(set));
-        };
-        meeting_the_honest(restart, |net| net.begin(0)).play_out(only_colluders).is_available()
-    };
-    assert!(passes(ms(0)));
-    assert!(!passes(ms(4000)));
 }

@@ -1,29 +1,24 @@
 //! One voter among scripted peers, who give it the data and then behave as the story needs.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
 use larkspur_grid::{LineId, Position};
 use larkspur_protocol::Input;
-use larkspur_verdict::{Class, Timetable, WINDOW};
-use larkspur_wire::{Band, Message, NOTICE, Poll, Silence, Time, Verdict};
+use larkspur_verdict::Class;
+use larkspur_wire::{Band, Message, NOTICE, Poll, Time, Verdict};
 
 use crate::support::{Fixtures, Population, TestNet, Who, blob, ms};
 
 pub const NODES: usize = 320;
 pub const STEP: Duration = ms(10);
-/// How long after the start of a slot its witnesses are on duty.
-const DUTY: Duration = ms(7000);
 
 /// What a scripted peer does, with the time that its messages take to arrive.
 #[derive(Clone, Copy)]
 pub enum Peer {
-    /// Answers polls with "yes", and answers pings.
+    /// Answers polls with "yes".
     Holds(Duration),
-    /// Says "not yet" once in a window while it has a subscription, and answers pings.
-    Lacks(Duration),
-    /// The same, but it names another header.
+    /// Answers them by vouching for another header.
     HoldsRival(Duration),
     Silent,
 }
@@ -41,10 +36,6 @@ pub struct Stage {
     pub backlog: Duration,
     /// The true start of the slot, by which the scripted peers go.
     pub start: Time,
-    /// When the voter's lease with each peer begins.
-    pub subscribed: BTreeMap<Who, Time>,
-    /// How long each of those lasts.
-    pub lease: Duration,
     /// Until when the voter's link holds all that comes.
     pub stalled_until: Time,
     /// Until when it drops all that comes.
@@ -57,10 +48,6 @@ pub struct Stage {
     pub epoch: fn(Who) -> u64,
 }
 
-pub fn timetable() -> Timetable {
-    Timetable::new(Class::Member, NODES as u32)
-}
-
 impl Stage {
     pub fn new() -> Self {
         Self::with(|_| true, |net, _| net.begin(0))
@@ -71,23 +58,14 @@ impl Stage {
         Self::of(Class::Member, knows, begun)
     }
 
-    /// The same for a listener of either `class`.
+    /// A listener of this `class` that knows everybody.
+    pub fn of_class(class: Class) -> Self {
+        Self::of(class, |_| true, |net, _| net.begin(0))
+    }
+
+    /// [`Stage::with`] for a listener of either `class`.
     pub fn of(class: Class, knows: fn(Who) -> bool, begun: impl FnOnce(&mut TestNet, Who)) -> Self {
-        Self::in_network(Silence::Trust, class, knows, begun)
-    }
-
-    /// A listener that knows everybody, in a network that has silence off, as it is by default.
-    pub fn without_silence(class: Class) -> Self {
-        Self::in_network(Silence::default(), class, |_| true, |net, _| net.begin(0))
-    }
-
-    fn in_network(
-        silence: Silence,
-        class: Class,
-        knows: fn(Who) -> bool,
-        begun: impl FnOnce(&mut TestNet, Who),
-    ) -> Self {
-        let mut net = TestNet::new(Population::new(NODES).with_silence(silence));
+        let mut net = TestNet::new(Population::new(NODES));
         let committee = net.population.committee(0);
         let voter = match class {
             Class::Member => committee[0],
@@ -109,8 +87,6 @@ impl Stage {
             flying,
             backlog: ms(0),
             start,
-            subscribed: BTreeMap::new(),
-            lease: Timetable::new(class, NODES as u32).lease,
             stalled_until: start,
             cut_until: Time::ZERO,
             junk_gaps: Vec::new(),
@@ -128,7 +104,6 @@ impl Stage {
                 let who = self.net.population.at(sent.to).unwrap();
                 sent.message().into_iter().for_each(|it| self.answer(who, peer(who), it));
             }
-            self.speak(&peer);
             self.land_junk();
             self.land();
         }
@@ -148,36 +123,15 @@ impl Stage {
             (Message::Poll(Poll { slot, nonce, .. }), Peer::Holds(delay)) => {
                 self.flying.push((now + delay, who, Message::Yes { slot, nonce }));
             }
-            (
-                Message::Ping { slot, nonce },
-                Peer::Holds(delay) | Peer::Lacks(delay) | Peer::HoldsRival(delay),
-            ) => {
-                self.flying.push((now + delay, who, Message::Pong { slot, nonce }));
-            }
-            (Message::Subscribe { delay_ms, .. }, _) => {
-                self.subscribed.insert(who, now + ms(delay_ms.into()));
+            (Message::Poll(Poll { slot, question, .. }), Peer::HoldsRival(delay)) => {
+                self.flying.push((
+                    now + delay,
+                    who,
+                    Message::Vouch { slot, question, header: [1; 20] },
+                ));
             }
             (Message::Yes { .. }, _) => self.has_said_yes = true,
             _ => {}
-        }
-    }
-
-    /// Has those that deny the voter's header say so, each at its own moment of the window.
-    fn speak(&mut self, peer: impl Fn(Who) -> Peer) {
-        let (now, steps) = (self.net.now, (WINDOW.as_millis() / STEP.as_millis()) as usize);
-        let step = (now.since(Time::ZERO).as_millis() / STEP.as_millis()) as usize;
-        for (&who, &since) in
-            self.subscribed.iter().filter(|(who, _)| *who / 5 % steps == step % steps)
-        {
-            let (delay, word) = match peer(who) {
-                _ if !(since..since + self.lease).contains(&now) || now >= self.start + DUTY => {
-                    continue;
-                }
-                Peer::Lacks(delay) => (delay, Message::NotYet { slot: 0 }),
-                Peer::HoldsRival(delay) => (delay, Message::Holds { slot: 0, header: [1; 20] }),
-                Peer::Holds(_) | Peer::Silent => continue,
-            };
-            self.flying.push((now + delay, who, word));
         }
     }
 
@@ -218,8 +172,21 @@ pub fn withholding(who: Who) -> Peer {
     match who % 5 {
         0..3 => Peer::Holds(ms(0)),
         3 if who.is_multiple_of(2) => Peer::Holds(ms(300)),
-        _ => Peer::Lacks(ms(300)),
+        _ => Peer::Silent,
     }
+}
+
+/// The same, where those honest nodes have another blob.
+pub fn with_rival(who: Who) -> Peer {
+    match withholding(who) {
+        Peer::Silent => Peer::HoldsRival(ms(300)),
+        other => other,
+    }
+}
+
+/// An honest slot in which everybody works.
+pub fn healthy(_: Who) -> Peer {
+    Peer::Holds(ms(100))
 }
 
 /// The same, where all that honest nodes send is lost.

@@ -6,7 +6,7 @@ use larkspur_protocol::{Endpoint, Input, Node, NodeSettings};
 use larkspur_verdict::Class;
 use larkspur_wire::{Ground, Reason, SLOT};
 
-use super::stage::{NODES, Peer, STEP, Stage, only_colluders, silent_majority, withholding};
+use super::stage::{NODES, Peer, STEP, Stage, healthy, only_colluders, withholding};
 use crate::support::{LINK, ms};
 
 #[test]
@@ -24,7 +24,6 @@ fn a_victim_that_is_paused_at_any_moment_is_not_fooled() {
     }
 }
 
-/// It may subscribe again, and its witnesses then go on speaking.
 #[test]
 fn a_listener_that_is_restarted_in_mid_slot_is_not_fooled() {
     for (class, before) in [(Class::Member, 500), (Class::Other, 500), (Class::Other, 2500)] {
@@ -32,7 +31,6 @@ fn a_listener_that_is_restarted_in_mid_slot_is_not_fooled() {
         for (behind, is_listed) in [(0, true), (0, false), (3000, true), (3000, false)] {
             let mut stage = Stage::of(class, |_| true, |net, _| net.begin(0));
             stage.play(ms(before), withholding);
-            assert!(!std::mem::take(&mut stage.subscribed).is_empty());
 
             let (net, voter) = (&mut stage.net, stage.voter);
             let (slot, setup) =
@@ -100,24 +98,21 @@ fn a_victim_whose_link_is_full_of_small_junk_is_not_fooled_whatever_its_framing(
 }
 
 #[test]
-fn small_junk_that_takes_half_of_its_link_does_not_keep_a_member_from_passing_by_silence() {
+fn small_junk_that_takes_half_of_its_link_does_not_keep_a_member_from_passing() {
     let mut stage = Stage::new();
     stage.junk_gaps = vec![junk_takes(18), 3 * junk_takes(18)];
-    assert_eq!(stage.play_out(silent_majority).reason, Reason::Available(Ground::Silence));
+    assert_eq!(stage.play_out(healthy).reason, Reason::Available(Ground::Counted));
 }
 
 #[test]
-fn a_member_whose_uplink_loses_all_its_batches_sends_them_again() {
-    cov_mark::check!(lost_batch_is_repeated);
+fn a_member_whose_uplink_loses_all_its_first_polls_sends_them_again() {
     for (peers, reason) in [
-        (silent_majority as fn(_) -> _, Reason::Available(Ground::Silence)),
+        (healthy as fn(_) -> _, Reason::Available(Ground::Counted)),
         (withholding, Reason::Unproven),
     ] {
         let mut stage = Stage::new();
         stage.play(ms(200), |_| Peer::Silent);
-        assert_eq!(std::mem::take(&mut stage.subscribed).len(), NODES - 1);
         assert_eq!(stage.play_out(peers).reason, reason);
-        assert_eq!(stage.subscribed.len(), 300);
     }
 }
 

@@ -21,7 +21,7 @@ fn vouches(stage: &Stage, who: Who, listener: Who) -> bool {
 
 /// The verdict of a member whose polls go unanswered, and to which the vouchers that `speak` vouch twice.
 fn verdict(question: Question, header: Option<HeaderTag>, speak: fn(Who) -> bool) -> Verdict {
-    let mut stage = Stage::without_silence(Class::Member);
+    let mut stage = Stage::of_class(Class::Member);
     let header = header.unwrap_or(stage.fixtures.id.tag());
     for who in (0..NODES).chain(0..NODES) {
         if speak(who) && vouches(&stage, who, stage.voter) {
@@ -57,7 +57,7 @@ fn a_count_that_its_vouchers_fail_takes_few_polls() {
 
 #[test]
 fn a_custodian_vouches_once_to_just_the_members_that_count_on_it() {
-    let mut stage = Stage::without_silence(Class::Other);
+    let mut stage = Stage::of_class(Class::Other);
     stage.net.run_for(ms(1000));
     let (members, header) = (stage.net.population.committee(0), stage.fixtures.id.tag());
     let vouch = Message::Vouch { slot: 0, question: Question::Custodian, header };
@@ -90,7 +90,7 @@ fn a_custodian_vouches_only_once_its_columns_are_synced() {
 
 #[test]
 fn colluders_gain_nothing_by_vouching_out_of_turn_or_by_vouches_for_another_slot() {
-    let mut stage = Stage::without_silence(Class::Member);
+    let mut stage = Stage::of_class(Class::Member);
     let (question, header) = (Question::Custodian, stage.fixtures.id.tag());
     for who in (0..NODES).filter(|&who| who != stage.voter) {
         let vouch = Message::Vouch { slot: u64::from(who % 5 >= 3), question, header };

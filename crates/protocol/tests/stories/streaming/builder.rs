@@ -3,7 +3,7 @@
 use larkspur_grid::{PIECE_BYTES_MAX, ShortTree, Side, StrandEncoder};
 use larkspur_protocol::Dropped;
 use larkspur_wire::{
-    BATCH_STRANDS, Hop, Message, Origin, Silence, StrandProof, Streamed, Validator, seeding,
+    BATCH_STRANDS, Hop, Message, Origin, StrandProof, Streamed, Validator, seeding,
 };
 
 use super::{NODES, full_blob, population, start};
@@ -11,7 +11,7 @@ use crate::support::{Fixtures, LINK, TestNet, ms};
 
 #[test]
 fn a_streamed_piece_of_a_strand_beyond_the_last_is_refused() {
-    let mut net = TestNet::new(population(16, Silence::Ignore));
+    let mut net = TestNet::new(population(16));
     let member = net.population.committee(0)[0];
     let shown = Fixtures::new(&net.population, 0, &full_blob(0));
     start(&mut net, member, LINK);
@@ -47,7 +47,7 @@ fn a_streamed_piece_of_a_strand_beyond_the_last_is_refused() {
 
 #[test]
 fn own_pieces_of_a_longer_blob_than_the_manifest_names_are_not_decoded() {
-    let mut population = population(8, Silence::Ignore);
+    let mut population = population(8);
     population.network.side = Side::new(64).unwrap();
     population.chain.network = population.network;
     let mut net = TestNet::new(population);

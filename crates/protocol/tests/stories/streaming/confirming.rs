@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use larkspur_protocol::{Confirm, Endpoint, EventKind, Input, Node, NodeSettings};
-use larkspur_wire::{Ground, Message, Reason, SLOT, Silence, lane_width};
+use larkspur_wire::{Ground, Message, Reason, SLOT, lane_width};
 
 use super::{
     NODES, assert_members_pass, colludes, count_sent, full_blob, honest_members, hostile,
@@ -53,7 +53,7 @@ fn a_request_for_the_blob_joins_its_stream() {
 
 #[test]
 fn a_member_that_confirms_every_slot_does_not_download_what_it_streams() {
-    let mut net = TestNet::new(population(16, Silence::Ignore));
+    let mut net = TestNet::new(population(16));
     let members = honest_members(&net);
     for who in (0..NODES).filter(|&who| !colludes(who)) {
         let confirm = if members.contains(&who) { Confirm::Always } else { Confirm::AsNeeded };

@@ -1,7 +1,7 @@
 //! One custodian of a slot with streams, among scripted members.
 
 use larkspur_protocol::{Custodians, LinkRates, lanes_owed};
-use larkspur_wire::{Hop, Listed, Message, Silence, Validator, Want};
+use larkspur_wire::{Hop, Listed, Message, Validator, Want};
 
 use super::{NODES, full_blob, population, start};
 use crate::support::{Fixtures, TestNet, Who, ms};
@@ -20,7 +20,7 @@ struct Stage {
 impl Stage {
     /// Its uplink carries a piece in about 5 ms.
     fn new() -> Self {
-        let mut net = TestNet::new(population(16, Silence::Ignore));
+        let mut net = TestNet::new(population(16));
         let (info, context) = (net.population.chain.slot(0), net.population.context(0));
         let members = net.population.committee(0);
         let node = (2..NODES).find(|who| !members.contains(who)).unwrap();

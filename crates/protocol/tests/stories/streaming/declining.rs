@@ -2,14 +2,14 @@
 
 use larkspur_grid::{Side, StrandEncoder};
 use larkspur_protocol::{Endpoint, Node, NodeSettings};
-use larkspur_wire::{BATCH_STRANDS, Hop, Message, Silence, Validator, seeding};
+use larkspur_wire::{BATCH_STRANDS, Hop, Message, Validator, seeding};
 
 use super::{NODES, population, whole};
 use crate::support::{Fixtures, TestNet, ms};
 
 #[test]
 fn a_member_that_holds_no_blobs_does_not_vote_for_a_streamed_one() {
-    let mut population = population(16, Silence::Ignore);
+    let mut population = population(16);
     population.network.side = Side::new(128).unwrap();
     population.chain.network = population.network;
     let blob = vec![7; population.network.side.capacity_bytes()];

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use larkspur_protocol::Dropped;
-use larkspur_wire::{Hop, Message, Silence, Streamed, Time, Want};
+use larkspur_wire::{Hop, Message, Streamed, Time, Want};
 
 use super::{NODES, full_blob, population, start, whole};
 use crate::support::{Fixtures, LINK, TestNet, Who, ms};
@@ -20,7 +20,7 @@ struct Stage {
 
 impl Stage {
     fn new() -> Self {
-        let mut net = TestNet::new(population(16, Silence::Ignore));
+        let mut net = TestNet::new(population(16));
         let member = net.population.committee(0)[0];
         let shown = Fixtures::new(&net.population, 0, &full_blob(0));
         let band = net.population.column_band(member, 0);

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use larkspur_grid::{Axis, Context, Side};
 use larkspur_protocol::{AddressBook, LinkRates, Setup, View};
 use larkspur_wire::{
-    Band, Channel, Contact, DevChain, Identity, Keys, Message, Network, SecretKey, Share, Silence,
+    Band, Channel, Contact, DevChain, Identity, Keys, Message, Network, SecretKey, Share,
     SlotBuilder, Time, Timing, Validator, ValidatorSet,
 };
 
@@ -54,7 +54,6 @@ impl Population {
             } else {
                 Network::COLLUDERS_MAX
             },
-            silence: Silence::default(),
             member_down_mbit: Network::MEMBER_DOWN_MBIT,
         };
         let keys: Vec<_> = (0..=builder).map(|who| make_keys(seed("key", who))).collect();
@@ -66,17 +65,6 @@ impl Population {
         let book = Arc::new(AddressBook::new(contacts[..builder].to_vec()));
         Self { network, chain, keys, contacts, builder, book, nonce: AtomicU16::new(0) }
             .with_set(0, 0..builder)
-    }
-
-    /// The same network, with this setting of `silence`.
-    pub fn with_silence(mut self, silence: Silence) -> Self {
-        (self.network.silence, self.chain.network.silence) = (silence, silence);
-        self
-    }
-
-    /// The same network, for a story about the ground `silence`, which is otherwise off.
-    pub fn trusting_silence(self) -> Self {
-        self.with_silence(Silence::Trust)
     }
 
     /// The same network, whose validators are `members` from `first_slot` on.

@@ -47,7 +47,6 @@ fn ms(millis: u64) -> Duration {
 pub struct Mood {
     pub not_vouching: f64,
     pub not_serving: f64,
-    pub denying: f64,
     pub has_dead_band: bool,
     pub repairs: bool,
     /// How often a rival blob takes the place of the first.
@@ -102,7 +101,7 @@ pub struct World {
 }
 
 impl World {
-    pub fn new(seed: u64, silence: larkspur_wire::Silence) -> Self {
+    pub fn new(seed: u64) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let size = [5, 8, 24, 64, 150, 150, 400, 400][rng.random_range(0..8)];
         let network = Network {
@@ -114,7 +113,6 @@ impl World {
             samples: [1, 12, 75][rng.random_range(0..3)],
             colluders_max: Share::from_thousandths([0, 0, 340, 600][rng.random_range(0..4)])
                 .unwrap(),
-            silence,
             member_down_mbit: Network::MEMBER_DOWN_MBIT,
         };
         let contact = |who| Contact { validator: Validator(who as u32), address: address(who) };
@@ -368,12 +366,7 @@ impl World {
             assert!(self.blobs[&cells.slot].iter().any(|it| true_ones(it) == message), "{cells:?}");
         }
         let who = usize::from(to.port()).wrapping_sub(1000);
-        let trips = [2, 20, 20, 20, 60, 60, 150, 150, 150, 500];
-        let trip = ms(match message {
-            // A train counts only if its pongs come together, so its pings all take one path.
-            Some(Message::Ping { .. }) => trips[who % trips.len()],
-            _ => self.pick(&trips),
-        });
+        let trip = ms(self.pick(&[2, 20, 20, 20, 60, 60, 150, 150, 150, 500]));
         let is_for_reader =
             matches!(Datagram::decode(bytes.clone()), Ok(Datagram::Open(_) | Datagram::Cookie(_)));
         if who < READER || (who == READER && is_for_reader) {
@@ -391,9 +384,8 @@ impl World {
             _ => self.answers((from, who), &message),
         };
         for (answer, place) in answers.into_iter().zip(0..) {
-            let gap = if matches!(answer, Message::NotYet { .. }) { ms(400) } else { ms(1) / 4 };
             if self.rng.random_bool(0.98) {
-                self.say((who, from), trip + gap * place, answer);
+                self.say((who, from), trip + ms(1) / 4 * place, answer);
             }
         }
     }

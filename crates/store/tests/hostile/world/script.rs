@@ -89,7 +89,6 @@ impl World {
         let mood = Mood {
             not_vouching: self.pick(&[0.0, 0.0, 0.6, 1.0, 1.0]),
             not_serving: self.pick(&[0.0, 0.0, 0.3, 0.6, 0.95]),
-            denying: self.pick(&[0.0, 0.0, 0.0, 0.05, 0.6]),
             has_dead_band: self.rng.random_bool(0.2),
             repairs: self.rng.random_bool(0.7),
             confusion: self.pick(&[0.0, 0.0, 0.0, 0.0, 0.002, 0.5]),
