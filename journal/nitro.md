@@ -2,6 +2,8 @@
 
 Nitro counts a batch as empty for good if a provider's error has the words "certificate validation failed". A reader that says so once by mistake has forked from its chain.
 
+[A validator contract](nitro-validator.md) has since replaced the first three of these choices.
+
 | Choice | What lost, and why |
 |---|---|
 | Judge by the contract's receipt at the batch's block | At the latest block, a node that lags by one block calls a fresh certificate invalid. |

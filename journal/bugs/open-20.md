@@ -1,6 +1,24 @@
 # open-20: a Nitro node stalls on an old payload that its gateway lacks
 
-**Open.** A poster can name any payload of any relayed slot, and the contract calls that valid. A gateway that lacks the bytes can neither give them nor call the batch invalid without forking. A fix needs a limit on a certificate's age, which a dispute could check only if the prover passed the batch's block. It does not.
+**Showed.** A poster can name any payload of any relayed slot, and the contract calls that valid. A gateway that lacks the bytes, and whose sources do, says "not now", so its Nitro node stalls until it gets them.
+
+**No design avoids it,** as long as a batch's bytes are not on Ethereum.
+
+1. A Nitro node has three outcomes for a batch: its bytes, "empty", or an error after which it asks again (`ParseSequencerMessage` in `nitro` b72783f5). It cannot pass a batch and come back to it.
+2. Take any rule of validity, and any batch that is valid by it and longer than all that Ethereum holds of it. One exists, or the design stores nothing. Its bytes may be random.
+3. Take two gateways that see the same Ethereum. One has the bytes. The other can reach no copy, because it is new, or was away for longer than custody lasts, and has no source with them.
+4. The first must give the bytes, and the prover's contract takes the batch. A rule of validity is a function of Ethereum's state, so it cannot differ for the second.
+5. The second cannot give the bytes, since it has only a hash of them. If it says "empty", its node forks from the first one's and from the prover, which is a wrong answer. Only the stall remains.
+
+So every design needs a source of each valid batch. What a design can change is how many other payloads that source must keep in case they are posted, which here is all since the first term of any listed contract. These would narrow that, and none ends the stall:
+
+| Option | Why not |
+|---|---|
+| A limit on a certificate's age | The prover passes only the certificate, so the verdict would depend on when it is asked, and a posted batch would turn invalid. A poster could also still name a young payload that a gateway missed. |
+| The poster registers each certificate with the validator contract, soon after its root's relay | That gives a limit on age that never changes. It costs a transaction and a second wait for finality for each batch, and a key in the gateway. A gateway that lacks a registered payload stalls as before. |
+| Only payloads of the chain's namespace are valid | The signed listing has no namespace, and a hostile poster can fill it too. It saves disk only. |
+
+An earlier version of this file said that no dispute can know a batch's age. The second option shows that one can, and that this does not help.
 
 **Test.** `a_node_gets_past_a_valid_batch_that_its_archive_lacks`, which is marked.
 

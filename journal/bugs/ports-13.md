@@ -10,4 +10,6 @@
 
 **Cost.** A slow reader's batch may be read from the archive more than once, and each read counts in its key's bytes.
 
+**Since.** `/nitro` has [lost its WebSocket](../nitro-sockets.md), and with it the tests of sockets. `nitro_within_its_memory` plays its stories over HTTP.
+
 **Found by.** A tester, on real processes.

@@ -10,4 +10,6 @@
 
 **Cost.** The slowest sender can hold the longest request's room for about 170 s instead of 60 (derived: 60 s times the natural logarithm of 32 MiB over 2 MiB).
 
+**Since.** `/nitro` has [lost its WebSocket](../nitro-sockets.md), and with it the tests of sockets. `nitro_within_its_memory` plays its stories over HTTP.
+
 **Found by.** A tester, on real processes.

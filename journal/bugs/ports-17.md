@@ -1,6 +1,6 @@
 # ports-17: a fragmented message waits for another key's long upload
 
-This is fixed for messages of up to 2 MiB, and open for longer ones.
+This ended when `/nitro` [lost its WebSocket](../nitro-sockets.md). Over HTTP, Nitro's client declares each request's length, and only that is claimed. The tests named here went with the socket.
 
 **Showed.** Beside another key's upload of 20 MiB at 4 Mbit/s, 200 kB in frames of 1 KiB took 40 s (real).
 
@@ -12,7 +12,7 @@ This is fixed for messages of up to 2 MiB, and open for longer ones.
 
 **Cost.** The 16 sockets can hold 32 MiB outside the ration (derived), which adds to the worst case of [open-18](open-18.md).
 
-**Still open.** A fragmented message of over 2 MiB claims 32 MiB. Since [open-18](open-18.md) it does so in the ration of all uploads, which has from 36 to 80 MiB. In a gateway with memory to spare it then waits only while others hold over 48 MiB (derived). The marked test is `a_long_fragmented_message_passes_a_long_upload`.
+**It stayed open** for longer ones. A fragmented message of over 2 MiB claims 32 MiB. Since [open-18](open-18.md) it does so in the ration of all uploads, which has from 36 to 80 MiB. In a gateway with memory to spare it then waits only while others hold over 48 MiB (derived). The marked test was `a_long_fragmented_message_passes_a_long_upload`.
 A claim that grows with its message was not built: two messages that each held half of the ration would wait for each other.
 
 **Found by.** A tester, on real processes.

@@ -10,4 +10,6 @@
 
 **Cost.** A long message in several frames does not tell its length, so it claims the most that a request may have. Such messages are read one at a time. See [ports-16](ports-16.md) and [ports-17](ports-17.md).
 
+**Since.** `/nitro` has [lost its WebSocket](../nitro-sockets.md), and with it the tests of sockets. `nitro_within_its_memory` plays its stories over HTTP.
+
 **Found by.** A tester, on real processes.

@@ -12,4 +12,6 @@
 
 **Rejected.** To say "not now" only before the deployment's block misses a batch that was posted after it, and a pruned node cannot show that block. To remember contracts in the archive does not help a new gateway.
 
+**Since.** [The validator contract](../nitro-validator.md) has replaced the settings and the code of this fix. `tests/nitro` and the case `nitro_pool` guard what they guarded.
+
 **Found by.** A tester, on real processes.

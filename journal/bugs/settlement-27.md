@@ -10,4 +10,6 @@
 
 **Cost.** A prover that keeps the old contract after `last_block`, against the guide, gets the new one's claims. The call names neither a block nor a contract, so between the prover's change and `last_block` an old certificate is still claimed valid. Both are a prover that names another contract, as in [open-2](open-2.md).
 
+**Since.** [The validator contract](../nitro-validator.md) has replaced the settings and the code of this fix. `tests/nitro` and the case `nitro_pool` guard what they guarded.
+
 **Found by.** A tester, on real processes.

@@ -10,4 +10,6 @@
 
 **Cost.** One more call for a false anchor. An address that was set by mistake keeps the check on until its file is removed. A gateway with a new `data_dir` believes the list that it is given.
 
+**Since.** [The validator contract](../nitro-validator.md) has replaced the settings and the code of this fix. `tests/nitro` and the case `nitro_pool` guard what they guarded.
+
 **Found by.** An independent check of the promises, by reading.

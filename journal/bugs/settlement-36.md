@@ -10,4 +10,6 @@
 
 **Cost.** None.
 
+**Since.** [The validator contract](../nitro-validator.md) has replaced the settings and the code of this fix. `tests/nitro` and the case `nitro_pool` guard what they guarded.
+
 **Found by.** A tester, on real processes.

@@ -12,4 +12,6 @@
 
 **Rejected.** To hold back only the blocks from before the change is unsafe, since `last_block` may then be set to a later one.
 
+**Since.** [The validator contract](../nitro-validator.md) has replaced the settings and the code of this fix. `tests/nitro` and the case `nitro_pool` guard what they guarded.
+
 **Found by.** A tester, on real processes.

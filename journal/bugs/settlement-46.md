@@ -6,13 +6,15 @@
 
 **Narrowed.** If the Ethereum node shows that the configured contract did not exist at a batch's block, and another may have taken its root, the answer is "not now" whatever the list says. A poster cannot use that to stall nodes, since it cannot post into the blocks before a deployment. It costs one more call for each invalid batch.
 
-**Open** for the batches after the new contract's deployment, and if the node has dropped the block's state. For the first, a chain that used another contract looks just like one whose poster has deployed a copy and posted its certificate, which must count as empty. These were rejected by reading:
+**It stayed open** for the batches after the new contract's deployment, and if the node has dropped the block's state. For the first, a chain that used another contract looks just like one whose poster has deployed a copy and posted its certificate, which must count as empty. These were rejected by reading:
 
 - A search of the logs for the deployment needs no old state. But providers limit its range, and a node that has dropped its logs would let a poster stall it.
 - Notes in the archive would outlast a lost `data_dir`, but a new follower with its own archive would still have none.
 - To doubt every list lets any poster stall all nodes, which is what `earlier = []` is there to end.
 - None of Nitro's calls names the contract that judged a block, as in [open-2](open-2.md).
 
-**Test.** `a_contract_empties_no_batch_of_another_from_before_its_deployment`, the end of `tests/nitro`, and the marked `a_gateway_without_notes_empties_no_batch_of_an_unlisted_contract`, in `crates/nitro`.
+**Fix.** [One call now decides](../nitro-validator.md). No gateway has a list or notes. The validator contract has the list, reads the prover's contract by itself, and creates each later one. Only a chain that replaced a contract before it had a validator must say so, once, and the command refuses to guess.
+
+**Test.** `a_chain_that_changed_contracts` in the case `nitro_pool`, where a gateway that has served none of three contracts reads each one's batches, and one that was posted too early. `tests/nitro` upgrades such a chain by the guide.
 
 **Found by.** An independent check of the promises.

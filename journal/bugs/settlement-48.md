@@ -8,12 +8,14 @@
 
 **Cost.** One more request for a made-up anchor, where another contract may hold the batch. A node that refuses JSON-RPC batches gives "not now" there, until `earlier` is set. A poster gains no way to stall nodes: it can do so already while `earlier` is unset, and while the node lacks a batch's block.
 
-**Open** for a pool with a node on another fork ([settlement-51](settlement-51.md)), and for one that splits a JSON-RPC batch among its nodes. For the second, these were rejected by reading:
+**It stayed open** for a pool with a node on another fork ([settlement-51](settlement-51.md)), and for one that splits a JSON-RPC batch among its nodes. For the second, these were rejected by reading:
 
 - A walk through the headers by number takes 7,200 calls for each made-up anchor.
 - Some clients cut a range of logs off at their head without an error.
 - To doubt every unknown anchor would stall a chain with the default settings at its first damaged certificate.
 
-**Test.** `a_lagging_node_empties_no_batch` and the marked `a_pool_that_splits_requests_empties_no_batch`, in `crates/nitro`.
+**Fix.** [One call now decides](../nitro-validator.md), so there is no request to split. A node that lacks the batch cannot answer it, and no anchor is looked up.
+
+**Test.** `a_chain_that_changed_contracts` in the case `nitro_pool`, which gives each choice of a read's requests to a real EVM that lags by each of three distances.
 
 **Found by.** A tester, on real processes.

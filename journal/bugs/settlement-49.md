@@ -12,4 +12,6 @@
 
 **Test.** `refused_calls_empty_no_batch` and `a_poster_stalls_no_node_that_has_dropped_old_state`, in `crates/nitro`.
 
+**Since.** [The validator contract](../nitro-validator.md) has replaced the settings and the code of this fix. `tests/nitro` and the case `nitro_pool` guard what they guarded.
+
 **Found by.** A tester, on real processes.

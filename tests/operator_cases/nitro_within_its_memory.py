@@ -2,7 +2,8 @@
 # Runs alone
 
 import base64
-import contextlib
+import http.client
+import json
 import os
 import sys
 import threading
@@ -11,7 +12,7 @@ import time
 import by_hand
 from fleet import Fleet, each
 from harness import check, need, passed
-from keyed import KeyedGateway, RawSocket, nitro_call, peak_mb
+from keyed import BLOCK, KeyedGateway, nitro_call, peak_mb
 
 need(modules=["Crypto"])
 by_hand.use_full_size()
@@ -21,67 +22,55 @@ batch = os.urandom(16 << 20)
 commitment = gateway.put("a", batch)
 
 
-def close(sockets: list[RawSocket]) -> None:
-    for socket in sockets:
-        socket.input.close()
-        socket.connection.close()
+def ask(client: str, method: str) -> http.client.HTTPConnection:
+    """Asks for the batch on a new connection, and reads nothing."""
+    connection = http.client.HTTPConnection("127.0.0.1", gateway.port, timeout=150)
+    headers = {"Authorization": f"Bearer {gateway.keys[client]}"}
+    connection.request("POST", "/nitro", gateway.ethereum.recovery(commitment, method), headers)
+    return connection
 
 
-def idle_sockets() -> None:
-    request = gateway.ethereum.recovery(commitment, "recoverPayloadAndPreimages")
-    encoded = base64.b64encode(batch).decode()
-    sockets = [RawSocket(gateway, client) for client in "aaaaaaaabbbbccde"]
-    for socket in sockets:
-        socket.send(request)
-        answer = socket.receive()
+def idle_connections() -> None:
+    encoded, connections = base64.b64encode(batch).decode(), []
+    for client in "aaaaaaaabbbbccde":
+        connections.append(ask(client, "recoverPayloadAndPreimages"))
+        answer = json.load(connections[-1].getresponse())
         assert (result := answer.get("result")), answer
         assert [result["Payload"], *result["Preimages"]["3"].values()] == [encoded] * 2
-    close(sockets)
-
-
-def unread_pongs() -> None:
-    socket, pings = RawSocket(gateway, "a"), RawSocket.frame(bytes(125), RawSocket.PING) * 8000
-    # The gateway may close a socket that reads nothing.
-    with contextlib.suppress(ConnectionError):
-        for _ in range(560):
-            socket.connection.sendall(pings)
-    close([socket])
 
 
 def stalled_readers() -> None:
-    sockets = [RawSocket(gateway, client) for client in "abc"]
-    for socket in sockets:
-        for _ in range(6):
-            socket.send(gateway.ethereum.recovery(commitment, "recoverPayload"))
-        socket.input.peek(1)
+    def has_answer(answer: http.client.HTTPResponse) -> bool:
+        try:
+            return "result" in json.load(answer)
+        except (OSError, http.client.HTTPException):
+            return False
+
+    connections = [[ask(client, "recoverPayload") for _ in range(6)] for client in "abc"]
+    answers = [each(http.client.HTTPConnection.getresponse, own) for own in connections]
     check(gateway.call("e", f"/get/{commitment}") == (200, batch), "another key gets its batch beside stalled readers")
     # Had the get waited for their memory, it would have got that only when one of them was closed.
-    counts = each(lambda socket: sum("result" in socket.receive() for _ in range(6)), sockets)
+    counts = each(lambda own: sum(each(has_answer, own)), answers)
     check(all(counts), f"and they have their answers when they read on: {counts}")
-    close(sockets)
+
+
+def long_certificates() -> None:
+    request = nitro_call("recoverPayload", "0x1", BLOCK, "0x" + "01" * (1 << 20))
+    answers = each(lambda client: gateway.call(client, "/nitro", request)[1], list("abcde" * 32))
+    check(any(b"not Larkspur's" in answer for answer in answers), "certificates of 1 MiB are judged")
 
 
 def burst_of_stores() -> None:
-    request = nitro_call("store", "0x" + os.urandom(len(batch)).hex(), "0x0")
-    frame = RawSocket.frame(request)
-
-    def over_socket() -> None:
-        socket = RawSocket(gateway, "d")
-        with contextlib.suppress(OSError):
-            for _ in range(16):
-                socket.connection.sendall(frame)
-
-    def over_http() -> None:
-        gateway.call("d", "/nitro", request)
-
-    for send in [over_socket] * 4 + [over_http] * 64:
-        threading.Thread(target=send, daemon=True).start()
+    # A multiple of 32 bytes would be refused at once.
+    request = nitro_call("store", "0x" + os.urandom(len(batch) - 1).hex(), "0x0")
+    for _ in range(128):
+        threading.Thread(target=gateway.call, args=("d", "/nitro", request), daemon=True).start()
     end = time.monotonic() + 15
     while time.monotonic() < end and peak_mb(gateway) <= 500:
         time.sleep(0.02)
 
 
-for story in idle_sockets, unread_pongs, stalled_readers, burst_of_stores:
+for story in idle_connections, stalled_readers, long_certificates, burst_of_stores:
     if story.__name__ in sys.argv[1:] or not sys.argv[1:]:
         story()
         check(peak_mb(gateway) <= 500, f"{story.__name__}: the gateway has had at most {peak_mb(gateway)} MB")

@@ -7,7 +7,7 @@ import time
 
 from fleet import Fleet
 from harness import about, check, folder, need, passed
-from keyed import KeyedGateway, RawSocket, nitro_call, offering_key, reload
+from keyed import KeyedGateway, offering_key, reload
 
 need("openssl")
 fleet = Fleet(size=4, gateways=0, meet_first=True)
@@ -28,7 +28,6 @@ def is_closed(connection: socket.socket) -> bool:
 gateway.put("stays", b"before", "?namespace=ours")
 streams = {client: gateway.open(client, "/v1/namespaces/ours/stream?from=0") for client in gateway.keys}
 check(all(status == 200 for status, _ in streams.values()), "each key has a stream")
-sockets = {client: RawSocket(gateway, client) for client in gateway.keys}
 # A proxy brings several keys on one connection.
 shared = http.client.HTTPConnection("127.0.0.1", gateway.port)
 for client, path in ("stays", "slots/0"), ("leaked", "stream?from=0"):
@@ -38,11 +37,8 @@ for client, path in ("stays", "slots/0"), ("leaked", "stream?from=0"):
 reload(gateway, "gateway.clients", gateway.config_for(["stays"]))
 check(is_closed(streams["leaked"][1]), "the removed key's stream is closed")
 check(is_closed(shared.sock), "so is one on a connection that another key had used")
-check(is_closed(sockets["leaked"].connection), "and its idle WebSocket")
-sockets["stays"].send(nitro_call("getSupportedHeaderBytes"))
-check("result" in sockets["stays"].receive(), "the other key's WebSocket still answers")
 later = gateway.put("stays", b"after", "?namespace=ours").encode()
-check(any(later in line for line in streams["stays"][1].makefile("rb")), "and its stream goes on")
+check(any(later in line for line in streams["stays"][1].makefile("rb")), "the other key's stream goes on")
 
 key, tls = offering_key("last")
 plain, port = (folder / "builder.toml").read_text(), int(about(fleet.builder.port)["contact"]["address"].split(":")[1])

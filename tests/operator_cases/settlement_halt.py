@@ -4,7 +4,8 @@ import os
 
 from harness import LARKSPURD, check, need, passed, start, wait_for
 
-need("anvil", modules=["Crypto", "websockets"])
+need("anvil", modules=["Crypto"])
+from nitro_chain import NitroChain
 from nitro_client import FALLBACK, Nitro, phrases_in
 from signing_fleet import SigningFleet, slot_of
 
@@ -22,9 +23,11 @@ def contract_is_behind() -> bool:
 
 net.begin_term()
 net.deploy("--term", 0)
+nitro_chain = NitroChain(net.evm)
+nitro_chain.adopt(net.contract)
 gateway.kill()
 gateway.add_config(f'everything = true\n[gateway.nitro]\nethereum = "http://127.0.0.1:{net.evm.port}"\n')
-gateway.add_config(f'contract = "{net.contract}"\n')
+gateway.add_config(f'bridge = "{nitro_chain.bridge}"\n')
 gateway.start()
 fleet.wait_until_ready([gateway])
 start("relay", "settlement", "relay", "--contract", net.contract, *net.ends(), program=LARKSPURD)

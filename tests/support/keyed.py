@@ -20,15 +20,14 @@ BLOCK = "0x" + "22" * 32
 
 
 class Ethereum(ThreadingHTTPServer):
-    """Says that the settlement contract has a live term, and the roots that `recovery` has added."""
+    """Says that every batch is valid, and that the settlement contract has a live term and no roots."""
 
     request_queue_size = 1024
 
     def __init__(self) -> None:
         super().__init__(("127.0.0.1", 0), _EthereumCall)
-        self.receipts: dict[int, bytes] = {}
         url = f"http://127.0.0.1:{self.server_port}"
-        self.setting = f'gateway.nitro = {{ ethereum = "{url}", contract = "0x{"11" * 20}" }}'
+        self.setting = f'gateway.nitro = {{ ethereum = "{url}", bridge = "0x{"11" * 20}" }}'
         threading.Thread(target=self.serve_forever, daemon=True).start()
 
     def handle_error(self, *_: object) -> None:
@@ -36,16 +35,15 @@ class Ethereum(ThreadingHTTPServer):
 
     def result(self, method: str, parameters: list[Any]) -> object:
         if method != "eth_call":
-            return {"hash": BLOCK, "number": "0x1", "timestamp": hex(int(time.time()))}
-        if parameters[0]["data"][2:10] == keccak256(b"validateCertificate(bytes)")[:4].hex():
-            return f"0x{1:064x}"
-        slot = parameters[0]["data"][10:]
-        return "0x" + (self.receipts.get(int(slot, 16), bytes(64)) if slot else (1 << 40).to_bytes(128)).hex()
+            return {"hash": BLOCK, "parentHash": BLOCK, "number": "0x1", "timestamp": hex(int(time.time()))}
+        # Every other function gives an address, or the verdict "valid".
+        answers = {b"newestTerm()": (1 << 40).to_bytes(128), b"receipt(uint64)": bytes(64)}
+        by_selector = {keccak256(function)[:4].hex(): answer for function, answer in answers.items()}
+        return "0x" + by_selector.get(parameters[0]["data"][2:10], (1).to_bytes(32)).hex()
 
     def recovery(self, commitment: str, method: str) -> bytes:
-        """A call of `method` for the payload with this `commitment`, which becomes the only listing of its slot."""
+        """A call of `method` for the payload with this `commitment`."""
         listing, anchor = bytes.fromhex(commitment[8:]) + bytes(32), b"\x33" * 32
-        self.receipts[int.from_bytes(listing[:8])] = keccak256(b"\x02" + listing) + anchor
         message = bytes(40) + b"\x01L\x01" + anchor + listing + bytes(2)
         return nitro_call(method, "0x1", BLOCK, "0x" + message.hex())
 
@@ -123,43 +121,6 @@ class KeyedGateway(Member):
         while not head.endswith(b"\r\n\r\n") and (byte := connection.recv(1)):
             head += byte
         return int(head[9:12]), connection
-
-
-class RawSocket:
-    """A WebSocket to `/nitro` that reads only when it is told to."""
-
-    TEXT, PING, PONG = 1, 9, 10
-
-    def __init__(self, gateway: KeyedGateway, client: str) -> None:
-        upgrade = "Connection: Upgrade\r\nUpgrade: websocket\r\nSec-WebSocket-Version: 13\r\n"
-        for _ in range(600):
-            status, self.connection = gateway.open(client, "/nitro", f"{upgrade}Sec-WebSocket-Key: {'A' * 22}==\r\n")
-            # Sockets that have just been closed may still have their places.
-            if status != 503:
-                break
-            time.sleep(0.1)
-        assert status == 101, status
-        self.input = self.connection.makefile("rb")
-
-    @staticmethod
-    def frame(content: bytes, kind: int = TEXT) -> bytes:
-        length = bytes([0x80 | len(content)]) if len(content) < 126 else b"\xff" + len(content).to_bytes(8)
-        return bytes([0x80 | kind]) + length + bytes(4) + content
-
-    def send(self, content: bytes, kind: int = TEXT) -> None:
-        self.connection.sendall(self.frame(content, kind))
-
-    def receive(self) -> Any:
-        """The next answer."""
-        while True:
-            first, length = self.input.read(2)
-            if length >= 126:
-                length = int.from_bytes(self.input.read(2 if length == 126 else 8))
-            content = self.input.read(length)
-            if first & 15 == self.TEXT:
-                return json.loads(content)
-            if first & 15 == self.PING:
-                self.send(content, self.PONG)
 
 
 def offering_key(name: str) -> tuple[str, ssl.SSLContext]:

@@ -6,10 +6,9 @@ import time
 from pathlib import Path
 from typing import Any
 
-from websockets.sync.client import connect
-
 from chain_client import Node
 from harness import call, check, keccak256
+from nitro_chain import Batch
 
 Json = dict[str, Any]
 
@@ -25,11 +24,6 @@ def phrases_in(text: str) -> list[str]:
     return [phrase for phrase in (INVALID, FALLBACK, TOO_LARGE) if phrase in text]
 
 
-def message_of(certificate: str) -> str:
-    """A sequencer message, whose head is five numbers."""
-    return f"0x{'00' * 40}{certificate[2:]}"
-
-
 def stream_check(method: str, parameters: list[str]) -> str:
     """The hash that ends each call of a stream: of its chunk, and then of its numbers."""
     chunk = bytes.fromhex(parameters.pop()[2:]) if method == "sendChunk" else b""
@@ -37,12 +31,10 @@ def stream_check(method: str, parameters: list[str]) -> str:
 
 
 class Nitro:
-    """A client of the gateway at `port`, over HTTP or else a WebSocket, whose JWT secret is `key`."""
+    """A client of the gateway at `port`, whose JWT secret is `key`."""
 
-    def __init__(self, port: int, key: bytes, over_socket: bool = False) -> None:
+    def __init__(self, port: int, key: bytes) -> None:
         self.port, self.key = port, key
-        url, headers = f"ws://127.0.0.1:{port}/nitro", self.headers()
-        self.socket = connect(url, additional_headers=headers, proxy=None, max_size=None) if over_socket else None
 
     def headers(self) -> dict[str, str]:
         return {"Authorization": f"Bearer {Node('http://127.0.0.1', self.key).token()}"}
@@ -50,15 +42,12 @@ class Nitro:
     def ask(self, method: str, *parameters: object) -> Json:
         fields = {"jsonrpc": "2.0", "id": 7, "method": f"daprovider_{method}"}
         request = json.dumps(fields | {"params": parameters} if parameters else fields)
-        if self.socket:
-            self.socket.send(f"{request}\n")
-            return json.loads(self.socket.recv(timeout=150))
         return json.loads(call(self.port, "/nitro", request, self.headers())[1])
 
-    def recover(self, block: str, certificate: str) -> str:
-        """What Nitro makes of a batch: "valid", "invalid" or "not now"."""
-        answer = self.ask("recoverPayload", "0x1", block, message_of(certificate))
-        return "valid" if "result" in answer else "invalid" if INVALID in str(answer) else "not now"
+    def read(self, batch: Batch) -> str:
+        """What Nitro makes of a batch: its payload in base64, "invalid" or "not now"."""
+        answer = self.ask("recoverPayload", hex(batch.number), batch.block, batch.message)
+        return answer["result"]["Payload"] if "result" in answer else "invalid" if INVALID in str(answer) else "not now"
 
     def play(self, part: str, values: dict[str, str]) -> dict[str, str]:
         """Plays a part of the fixtures with these `values`, and returns them with those that it has found."""

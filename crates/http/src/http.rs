@@ -3,8 +3,6 @@
 use std::fmt::Display;
 use std::io;
 use std::net::TcpListener;
-use std::pin::pin;
-use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::Request;
@@ -12,13 +10,11 @@ use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json, Router};
 use futures_util::FutureExt;
-use futures_util::future::BoxFuture;
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
 use larkspur_wire::PublicKey;
-use parking_lot::Mutex;
 use serde_json::json;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_rustls::TlsAcceptor;
@@ -82,28 +78,6 @@ pub struct Caller {
     pub connection: Connection,
     /// The key that the client proved to hold in the TLS handshake.
     pub key: Option<PublicKey>,
-    /// What serves the connection after HTTP has handed it over.
-    sequel: Arc<Mutex<Option<BoxFuture<'static, ()>>>>,
-}
-
-/// A connection that HTTP has handed over to another protocol.
-pub type Upgraded = TokioIo<hyper::upgrade::Upgraded>;
-
-impl Caller {
-    /// Has `serve` take over once `request` has been answered with 101. It runs as the rest of this
-    /// connection's handler, so it has the same turns, and ends with the same pass.
-    pub fn upgrade<F: Future<Output = ()> + Send>(
-        &self,
-        request: Request,
-        serve: impl FnOnce(Upgraded) -> F + Send + 'static,
-    ) {
-        let upgraded = hyper::upgrade::on(request);
-        *self.sequel.lock() = Some(Box::pin(async move {
-            if let Ok(stream) = upgraded.await {
-                serve(TokioIo::new(stream)).await;
-            }
-        }));
-    }
 }
 
 /// Serves `routes` until `closing`, and then until the requests in progress have been answered.
@@ -124,7 +98,7 @@ pub async fn serve(
     accept::serve(listener, closing.clone(), |stream, connection| {
         let (tls, routes, closing) = (tls.clone(), routes.clone(), closing.clone());
         async move {
-            let mut caller = Caller { connection, key: None, sequel: Arc::default() };
+            let mut caller = Caller { connection, key: None };
             let Some(tls) = tls else {
                 return converse(stream, caller, routes, closing).await;
             };
@@ -143,7 +117,6 @@ async fn converse(
     routes: Router,
     closing: impl Future<Output = ()>,
 ) {
-    let Caller { connection, sequel, .. } = caller.clone();
     let routes = TowerToHyperService::new(routes);
     let service = service_fn(move |mut request: Request<_>| {
         request.extensions_mut().insert(caller.clone());
@@ -160,23 +133,15 @@ async fn converse(
     });
     let mut http = http1::Builder::new();
     let mut conversation = Box::pin(
-        http.max_buf_size(BUFFER_BYTES_MAX)
-            .serve_connection(TokioIo::new(stream), service)
-            .with_upgrades(),
+        http.max_buf_size(BUFFER_BYTES_MAX).serve_connection(TokioIo::new(stream), service),
     );
-    let mut closing = pin!(closing);
     tokio::select! {
         _ = conversation.as_mut() => {}
-        () = &mut closing => {
+        () = closing => {
             conversation.as_mut().graceful_shutdown();
             _ = conversation.await;
-            return;
         }
     }
-    // If it has failed before it could hand the connection over, only this tells the sequel.
-    drop(conversation);
-    let Some(sequel) = sequel.lock().take() else { return };
-    tokio::select! { () = connection.kept_open(sequel) => (), () = closing => () }
 }
 
 /// Reads a request's body. An error names the field that is wrong.

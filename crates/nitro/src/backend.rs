@@ -12,9 +12,6 @@ pub trait Backend: Send + Sync + 'static {
     /// The length of the longest payload.
     fn payload_bytes_max(&self) -> usize;
 
-    /// `client` as the configuration now has it, unless its key has been revoked.
-    fn renew(&self, client: &Client) -> Option<Client>;
-
     /// Takes on a call of a poster or of a reader, for as long as the claim is kept.
     fn admit(&self, client: &Client, is_write: bool) -> Option<Claim>;
 

@@ -11,31 +11,34 @@ use serde_json::Value;
 use crate::failure::Failure;
 
 /// The bytes of a sequencer message before its certificate.
-const MESSAGE_HEAD_BYTES: usize = 40;
+pub(crate) const MESSAGE_HEAD_BYTES: usize = 40;
 /// The longest ID that is text. It is kept for as long as its call lasts.
 const ID_BYTES_MAX: usize = 256;
+/// More than any transaction can post. A message with such a certificate must get its "invalid",
+/// however small blobs are, or the poster could stall every reader.
+pub(crate) const CERTIFICATE_BYTES_MAX: usize = 1 << 20;
 
 pub(crate) enum Call {
     HeaderBytes,
     Read(Read),
     /// Of a certificate, or of bytes that are none.
-    Validity(Option<NitroCertificate>),
+    Validity(Vec<u8>),
     Write(Write),
 }
 
 /// A call that needs a batch's bytes.
-#[derive(Clone)]
-pub(crate) struct Read {
-    pub certificate: NitroCertificate,
-    pub wanted: Wanted,
+pub(crate) enum Read {
+    /// Of the `batch` with this number, which was posted in this Ethereum `block`.
+    Batch { batch: u64, block: Hash, message: Vec<u8>, forms: Forms },
+    /// Of the proof of 32 bytes.
+    Opening { certificate: NitroCertificate, offset: u64 },
 }
 
+/// Which of Nitro's two forms of a batch are wanted.
 #[derive(Clone, Copy)]
-pub(crate) enum Wanted {
-    /// The batch that was posted in this Ethereum `block`, in either or both of Nitro's forms.
-    Batch { block: Hash, as_payload: bool, as_preimage: bool },
-    /// The proof of 32 bytes.
-    Opening { offset: u64 },
+pub(crate) struct Forms {
+    pub as_payload: bool,
+    pub as_preimage: bool,
 }
 
 /// A call of the batch poster.
@@ -81,25 +84,33 @@ fn call(request: &Request) -> Result<Call, Failure> {
         "generateReadPreimageProof" => {
             let (Quantity(offset), Data(bytes)) =
                 parameters(request, "expected an offset and a certificate, in hex")?;
-            let certificate = NitroCertificate::from_bytes(&bytes).map_err(|_| Failure::Invalid)?;
-            Call::Read(Read { certificate, wanted: Wanted::Opening { offset } })
+            let certificate = NitroCertificate::from_bytes(&bytes)
+                .map_err(|_| Failure::WrongParameters("those bytes are no certificate"))?;
+            Call::Read(Read::Opening { certificate, offset })
         }
         "generateCertificateValidityProof" => {
             let (Data(bytes),) = parameters(request, "expected a certificate, in hex")?;
-            Call::Validity(NitroCertificate::from_bytes(&bytes).ok())
+            Call::Validity(postable(bytes)?)
         }
         method => Call::Write(write(method, request)?),
     })
 }
 
 fn recover(request: &Request, as_payload: bool, as_preimage: bool) -> Result<Call, Failure> {
-    let (Quantity(_number), Hex(block), Data(message)) =
+    let (Quantity(batch), Hex(block), Data(message)) =
         parameters(request, "expected a batch's number, its block's hash and its message, in hex")?;
     // The inbox writes the head, so a message without one is the caller's mistake and not the poster's.
-    let headless = Failure::WrongParameters("a sequencer message begins with 40 bytes of head");
-    let certificate = message.get(MESSAGE_HEAD_BYTES..).ok_or(headless)?;
-    let certificate = NitroCertificate::from_bytes(certificate).map_err(|_| Failure::Invalid)?;
-    Ok(Call::Read(Read { certificate, wanted: Wanted::Batch { block, as_payload, as_preimage } }))
+    if message.len() < MESSAGE_HEAD_BYTES {
+        return Err(Failure::WrongParameters("a sequencer message begins with 40 bytes of head"));
+    }
+    let message = postable(message)?;
+    Ok(Call::Read(Read::Batch { batch, block, message, forms: Forms { as_payload, as_preimage } }))
+}
+
+/// Refuses `bytes` that are too long to have been posted, before they are sent on to Ethereum.
+fn postable(bytes: Vec<u8>) -> Result<Vec<u8>, Failure> {
+    let too_long = Failure::WrongParameters("a certificate has at most 1 MiB");
+    (bytes.len() <= MESSAGE_HEAD_BYTES + CERTIFICATE_BYTES_MAX).then_some(bytes).ok_or(too_long)
 }
 
 /// An archive keeps a batch for good, so its expiry is ignored.

@@ -7,13 +7,15 @@ use jsonrpsee_types::error::{CALL_EXECUTION_FAILED_CODE, ErrorCode};
 use jsonrpsee_types::{ErrorObject, ErrorObjectOwned};
 use larkspur_gateway::PutRefusal;
 use larkspur_gateway::retrieval::finder::GetRefusal;
-use larkspur_relay::EthereumError;
+
+use crate::ethereum::CannotTell;
+use crate::rollup::Invalid;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub(crate) enum Failure {
     /// Nitro counts the batch as empty, for good.
     #[error("certificate validation failed")]
-    Invalid,
+    Invalid(Invalid),
     /// The poster tries its next writer, and finally Ethereum.
     #[error("DA provider requests fallback to next writer: {0}")]
     Fallback(&'static str),
@@ -34,10 +36,9 @@ pub(crate) enum Failure {
     NoRequest,
 }
 
-impl From<EthereumError> for Failure {
-    fn from(error: EthereumError) -> Self {
-        tracing::warn!(%error, "cannot read the settlement contract");
-        Self::NotNow("the Ethereum node gives no answer; the gateway's log says why")
+impl From<CannotTell> for Failure {
+    fn from(CannotTell(why): CannotTell) -> Self {
+        Self::NotNow(why)
     }
 }
 

@@ -2,26 +2,28 @@
 //!
 //! | Module | What it is |
 //! |---|---|
+//! | `ethereum` | blocks, and the failures of a node |
+//! | `rollup` | the validator contract that the chain's prover asks, and its verdicts |
 //! | `failure` | the errors, some of whose texts Nitro acts on |
+//! | `settlement` | the contract in which batches are stored now |
 //! | `calls` | the JSON-RPC methods and their parameters |
 //! | `backend` | what is needed of the gateway |
-//! | `contract` | whether a certificate is valid, by the contract's receipts |
 //! | `streams` | batches that come in chunks |
-//! | `reader`, `writer` | the answers |
 //! | `text` | an answer that quotes a batch |
-//! | `socket` | a WebSocket's messages |
-//! | `routes` | calls over HTTP and WebSocket |
+//! | `reader`, `writer` | the answers |
+//! | `routes` | calls over HTTP |
 //!
-//! Invariant: a certificate is called invalid only if the contract will always say so. Nitro then
-//! counts its batch as empty for good, so all that a gateway lacks or cannot reach is "not now".
+//! Invariant: a batch is called invalid only if the prover's contract has said that it always will be.
+//! Nitro then counts it as empty for good, so all that a gateway lacks or cannot reach is "not now".
 
 mod backend;
 mod calls;
-mod contract;
+mod ethereum;
 mod failure;
 mod reader;
+mod rollup;
 mod routes;
-mod socket;
+mod settlement;
 mod streams;
 #[cfg(test)]
 mod tests;
@@ -29,5 +31,5 @@ mod text;
 mod writer;
 
 pub use self::backend::Backend;
-pub use self::contract::{Contract, Earlier};
+pub use self::rollup::Rollup;
 pub use self::routes::{Memory, routes};

@@ -1,14 +1,11 @@
 //! The answers to a batch poster. A store is a put, and then a wait for the signers and for the relay.
 
-use std::io::{self, Read};
 use std::time::Duration;
 
-use brotli_decompressor::Decompressor;
 use bytes::Bytes;
 use larkspur_gateway::{Client, PutRefusal};
 use larkspur_http::budget::Allowance;
 use larkspur_http::ration::Claim;
-use larkspur_runtime::compute::compute;
 use larkspur_settlement::NitroCertificate;
 use larkspur_text::json::Data;
 use parking_lot::Mutex;
@@ -17,8 +14,10 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::backend::Backend;
 use crate::calls::Write;
-use crate::contract::{Contract, Depth, unix_s};
+use crate::ethereum::{Tag, unix_s};
 use crate::failure::Failure;
+use crate::rollup::Rollup;
+use crate::settlement::Settlement;
 use crate::streams::Streams;
 
 /// By default Nitro's batches have at most this length before they are compressed.
@@ -35,6 +34,7 @@ const RELAYED_WITHIN: Duration = Duration::from_mins(5);
 const SETTLED_WITHIN: Duration = Duration::from_mins(25);
 const POLL_EVERY: Duration = Duration::from_secs(1);
 
+/// Nitro's replay reads 32 bytes at a time until it gets fewer, and its prover refuses a read that gives none.
 const UNPROVABLE: Failure =
     Failure::Fallback("Nitro cannot prove a batch whose length is a multiple of 32");
 
@@ -58,7 +58,7 @@ impl Writer {
     pub async fn answer(
         &self,
         backend: &impl Backend,
-        contract: &Contract,
+        rollup: &Rollup,
         client: &Client,
         write: Write,
         mut held: Option<Claim>,
@@ -82,14 +82,14 @@ impl Writer {
             }
             Write::Store(batch) => batch,
         };
-        let certificate = self.store(backend, contract, client, batch, held).await?;
+        let certificate = self.store(backend, rollup, client, batch, held).await?;
         Ok(json!({ "serialized-da-cert": Data(certificate.to_bytes()) }))
     }
 
     async fn store(
         &self,
         backend: &impl Backend,
-        contract: &Contract,
+        rollup: &Rollup,
         client: &Client,
         batch: Bytes,
         held: Option<Claim>,
@@ -97,14 +97,18 @@ impl Writer {
         let length = match batch.len() {
             0 => return Err(Failure::WrongParameters("the batch is empty")),
             length if length > self.bytes_max => return Err(self.refuse_length(length as u64)),
+            length if length.is_multiple_of(32) => return Err(UNPROVABLE),
             length => length,
         };
-        let is_provable = check_provable(batch.clone());
         // The put begins at once, since it is what bounds the memory of batches that wait.
         let put = async {
             backend.put(client, batch, held).await.map_err(|why| self.refuse(why, length))
         };
-        let (commitment, newest, ()) = tokio::try_join!(put, contract.open_term(), is_provable)?;
+        let open = async {
+            let contract = Settlement::newest(rollup).await?;
+            Ok((contract.open_term().await?, contract))
+        };
+        let (commitment, (newest, contract)) = tokio::try_join!(put, open)?;
 
         let certified = || async {
             let (proof, term) = backend.prove(&commitment).await?;
@@ -121,28 +125,28 @@ impl Writer {
         ))?;
         // A batch that is stored again is confirmed from its earlier slot.
         if contract.has_passed(&term).await
-            && contract.receipt_at(proof.slot(), Depth::Latest).await == Ok(None)
+            && contract.receipt(proof.slot(), Tag::Latest).await == Ok(None)
         {
             return Err(Failure::Fallback("the contract no longer takes the batch's slot"));
         }
-        let receipt_at =
-            async |depth| contract.receipt_at(proof.slot(), depth).await.ok().flatten();
-        let relayed = poll(RELAYED_WITHIN, || receipt_at(Depth::Latest)).await;
+        let receipt_at = async |tag| contract.receipt(proof.slot(), tag).await.ok().flatten();
+        let relayed = poll(RELAYED_WITHIN, || receipt_at(Tag::Latest)).await;
         relayed.ok_or(Failure::Fallback(
             "the batch's root has not been relayed; is a relay running?",
         ))?;
-        let receipt = poll(SETTLED_WITHIN, || receipt_at(Depth::Finalized)).await;
-        let receipt = receipt.ok_or(Failure::Fallback("the batch's root has not become final"))?;
-
-        let certificate = NitroCertificate { anchor: receipt.anchor, proof };
-        if !certificate.matches(Some(receipt)) {
-            return Err(Failure::Fallback("the contract has another root for the batch's slot"));
-        }
-        contract
-            .takes_length(contract.address, &certificate)
-            .await?
-            .then_some(certificate)
-            .ok_or(UNPROVABLE)
+        // A root that is mined again has another anchor, so a certificate quotes only a final one.
+        let settled = || async {
+            let receipt = receipt_at(Tag::Finalized).await?;
+            let certificate = NitroCertificate { anchor: receipt.anchor, proof: proof.clone() };
+            if !certificate.matches(Some(receipt)) {
+                let other = Failure::Fallback("the contract has another root for the batch's slot");
+                return Some(Err(other));
+            }
+            let is_valid = rollup.is_valid(&certificate.to_bytes(), json!(Tag::Finalized)).await;
+            is_valid.ok()?.then_some(Ok(certificate))
+        };
+        let overdue = Failure::Fallback("no final block shows the batch's certificate as valid");
+        poll(SETTLED_WITHIN, settled).await.unwrap_or(Err(overdue))
     }
 
     /// The limit that `client` is told. No batch may be longer than its whole quota.
@@ -189,25 +193,6 @@ impl Writer {
 /// The limit under which Nitro's batches have at most so many `bytes`.
 fn less_overhead(bytes: usize) -> usize {
     bytes - OVERHEAD_BYTES.min(bytes / 2)
-}
-
-/// Fails for a batch that could not be defended in a dispute. Nitro's replay reads 32 bytes at a time
-/// until it gets fewer, and its prover refuses a read that gives none.
-///
-/// A batch is a zero byte and a Brotli stream. No poster makes other bytes, so those are left to the contract.
-async fn check_provable(batch: Bytes) -> Result<(), Failure> {
-    let length = batch.len();
-    if batch.first() != Some(&0) || !length.is_multiple_of(32) {
-        return Ok(());
-    }
-    let is_batch = compute(length, move || {
-        let mut content = Decompressor::new(&batch[1..], 4096).take(BATCH_BYTES_MAX as u64);
-        io::copy(&mut content, &mut io::sink()).is_ok_and(|bytes| bytes > 0)
-    });
-    match is_batch.await {
-        true => Err(UNPROVABLE),
-        false => Ok(()),
-    }
 }
 
 /// The first thing that `probe` finds within `patience`.

@@ -1,4 +1,4 @@
-//! Makes the contract.
+//! Makes a contract.
 //!
 //! Its address follows from the account and the nonce, and is reported before anything is sent. The
 //! chain's state then shows whether it is there, so a receipt that is late or lost loses nothing.
@@ -8,10 +8,9 @@ use std::time::Duration;
 use larkspur_settlement::{Term, abi};
 use tokio::time::{Instant, sleep};
 
-use crate::ethereum::{Address, Block, EthereumError};
+use crate::ethereum::{Address, Block, EthereumError, with_retries};
 use crate::outbox::Outbox;
 use crate::report::{Event, RelayError, Result, Unserved};
-use crate::view::Contract;
 use crate::wallet::Wallet;
 
 const POLL_EVERY: Duration = Duration::from_secs(1);
@@ -27,15 +26,38 @@ pub struct Deployed {
     pub gas: Option<u64>,
 }
 
-/// Makes a contract that trusts `term`. Once that is sent, it outlasts failures for `patience`.
+/// A contract that is to be made.
+pub(crate) struct Creation<'a> {
+    /// The data of its transaction.
+    pub code: Vec<u8>,
+    /// A call that tells it from any other contract of the account's, by how its `answer` begins.
+    pub getter: Vec<u8>,
+    pub answer: Vec<u8>,
+    /// The term that it trusts, which must not have expired.
+    pub term: Option<&'a Term>,
+}
+
+/// Makes a settlement contract that trusts `term`. Once that is sent, it outlasts failures for `patience`.
 pub async fn deploy(
     wallet: &Wallet,
     term: &Term,
     patience: Duration,
     report: &dyn Fn(Event),
 ) -> Result<Deployed> {
+    let (code, answer) = (abi::create(term), term.id().0.into());
+    let creation = Creation { code, getter: abi::newest_term(), answer, term: Some(term) };
+    create(wallet, &creation, patience, report).await
+}
+
+pub(crate) async fn create(
+    wallet: &Wallet,
+    creation: &Creation<'_>,
+    patience: Duration,
+    report: &dyn Fn(Event),
+) -> Result<Deployed> {
     let outbox = Outbox::new(wallet);
-    let mut deployment = Deployment { wallet, term, report, outbox, address: None, found_at: None };
+    let mut deployment =
+        Deployment { wallet, creation, report, outbox, address: None, found_at: None };
     let mut worked_at = Instant::now();
     loop {
         match (deployment.advance().await, deployment.address) {
@@ -56,7 +78,7 @@ pub async fn deploy(
 
 struct Deployment<'a> {
     wallet: &'a Wallet,
-    term: &'a Term,
+    creation: &'a Creation<'a>,
     report: &'a dyn Fn(Event),
     outbox: Outbox<'a, Address>,
     /// Where the contract will be, once a node may have its transaction.
@@ -81,22 +103,21 @@ impl Deployment<'_> {
                 false => Err(EthereumError::Reverted(mined.transaction_hash).into()),
             };
         }
-        match (Contract { ethereum, address }).newest_term(head.state()).await {
-            Ok(newest) if newest.id == self.term.id() => {
-                let waited = self.found_at.get_or_insert_with(Instant::now).elapsed();
-                Ok((waited >= RECEIPT_WITHIN).then_some(Deployed { address, gas: None }))
-            }
+        let Creation { getter, answer, .. } = self.creation;
+        let shown = with_retries(|| ethereum.call(address.0, getter.clone(), head.state())).await?;
+        if !shown.starts_with(answer) {
             // Another transaction of the account has taken the nonce.
-            Ok(_) | Err(RelayError::NoContract(_)) => self.send(&head).await.map(|()| None),
-            Err(error) => Err(error),
+            return self.send(&head).await.map(|()| None);
         }
+        let waited = self.found_at.get_or_insert_with(Instant::now).elapsed();
+        Ok((waited >= RECEIPT_WITHIN).then_some(Deployed { address, gas: None }))
     }
 
     async fn send(&mut self, head: &Block) -> Result<()> {
-        if head.timestamp.0 >= self.term.expiry {
-            return Err(Unserved::Never(format!("term {} has expired", self.term.number)).into());
+        if let Some(term) = self.creation.term.filter(|term| head.timestamp.0 >= term.expiry) {
+            return Err(Unserved::Never(format!("term {} has expired", term.number)).into());
         }
-        let call = self.wallet.prepare(None, abi::create(self.term)).await?;
+        let call = self.wallet.prepare(None, self.creation.code.clone()).await?;
         let address = self.wallet.contract_address(self.outbox.next_nonce());
         (self.report)(Event::Deploying(address));
         let outcome = self.outbox.send(address, call, head).await;

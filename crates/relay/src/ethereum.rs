@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use backon::{ExponentialBuilder, Retryable};
-use futures_util::future::{BoxFuture, try_join_all};
+use futures_util::future::BoxFuture;
 use larkspur_text::json::{Data, Hex};
 use reqwest::Url;
 use reqwest::redirect::Policy;
@@ -20,8 +20,6 @@ const TIMEOUT: Duration = Duration::from_secs(30);
 const RETRY_FOR: Duration = Duration::from_secs(2);
 /// The longest answer that is read. A block with only its transactions' hashes is far shorter.
 const ANSWER_BYTES_MAX: usize = 4 << 20;
-/// What errors call several calls in one request.
-const BATCH: &str = "a JSON-RPC batch";
 
 /// An account or a contract.
 pub type Address = Hex<20>;
@@ -94,8 +92,6 @@ struct Answer {
     #[serde(default)]
     result: Value,
     error: Option<Refusal>,
-    #[serde(default)]
-    id: Value,
 }
 
 impl Answer {
@@ -121,34 +117,16 @@ pub trait Transport: Send + Sync {
         method: &'static str,
         parameters: Value,
     ) -> BoxFuture<'_, Result<Value, EthereumError>>;
-
-    /// The results of `calls`, in their order. A transport that can reach several nodes sends all to one.
-    fn batch(&self, calls: Vec<Call>) -> BoxFuture<'_, Result<Vec<Value>, EthereumError>> {
-        let results =
-            calls.into_iter().map(|(method, parameters)| self.request(method, parameters));
-        Box::pin(try_join_all(results))
-    }
 }
-
-/// A method, and the array of its parameters.
-type Call = (&'static str, Value);
 
 struct Http {
     url: Url,
     client: reqwest::Client,
 }
 
-fn envelope(id: usize, (method, parameters): Call) -> Value {
-    json!({ "jsonrpc": "2.0", "id": id, "method": method, "params": parameters })
-}
-
 impl Http {
     /// The answer to `request`, which errors call `name`.
-    async fn post<T: DeserializeOwned>(
-        &self,
-        name: &'static str,
-        request: Value,
-    ) -> Result<T, EthereumError> {
+    async fn post(&self, name: &'static str, request: Value) -> Result<Answer, EthereumError> {
         let post = self.client.post(self.url.clone()).header("content-type", "application/json");
         let (mut answer, mut body) = (post.body(request.to_string()).send().await?, Vec::new());
         while let Some(chunk) = answer.chunk().await? {
@@ -172,22 +150,8 @@ impl Transport for Http {
         method: &'static str,
         parameters: Value,
     ) -> BoxFuture<'_, Result<Value, EthereumError>> {
-        let request = envelope(1, (method, parameters));
-        Box::pin(async move { self.post::<Answer>(method, request).await?.into_result() })
-    }
-
-    fn batch(&self, calls: Vec<Call>) -> BoxFuture<'_, Result<Vec<Value>, EthereumError>> {
-        let ids = 0..calls.len();
-        let request = Value::from_iter(ids.clone().zip(calls).map(|(id, call)| envelope(id, call)));
-        Box::pin(async move {
-            let mut answers = self.post::<Vec<Answer>>(BATCH, request).await?;
-            // A node may answer in any order.
-            ids.map(|id| {
-                let index = answers.iter().position(|answer| answer.id == id);
-                answers.swap_remove(index.ok_or(EthereumError::Malformed(BATCH))?).into_result()
-            })
-            .collect()
-        })
+        let request = json!({ "jsonrpc": "2.0", "id": 1, "method": method, "params": parameters });
+        Box::pin(async move { self.post(method, request).await?.into_result() })
     }
 }
 
@@ -217,12 +181,6 @@ impl Ethereum {
     ) -> Result<T, EthereumError> {
         let result = self.0.request(method, parameters).await?;
         serde_json::from_value(result).map_err(|_| EthereumError::Malformed(method))
-    }
-
-    /// Makes `calls` in one request, so that one node answers all unless a pool splits the request.
-    pub async fn batch<T: DeserializeOwned>(&self, calls: Vec<Call>) -> Result<T, EthereumError> {
-        let results = self.0.batch(calls).await?;
-        serde_json::from_value(results.into()).map_err(|_| EthereumError::Malformed(BATCH))
     }
 
     /// Like [`request`](Self::request), [with retries](with_retries).

@@ -10,6 +10,7 @@
 //! | `outbox` | gets many transactions mined, in order |
 //! | `first_term` | chooses the term that a new contract trusts |
 //! | `deploy` | makes the contract |
+//! | `validator` | sets up a Nitro chain's validator contract |
 //! | `relay` | decides what to send |
 
 mod deploy;
@@ -20,6 +21,7 @@ mod outbox;
 mod relay;
 mod report;
 mod served;
+mod validator;
 mod view;
 mod wallet;
 
@@ -29,5 +31,6 @@ pub use self::first_term::first_term;
 pub use self::relay::Relay;
 pub use self::report::{Event, Item, RelayError, Unserved};
 pub use self::served::{ServedProof, ServedRoot, ServedTerm, Source};
+pub use self::validator::{Addition, addition, deploy_validator, provers_contract};
 pub use self::view::View;
 pub use self::wallet::Wallet;

@@ -75,6 +75,9 @@ pub enum RelayError {
     Gateway(#[from] Unserved),
     #[error(transparent)]
     Ethereum(#[from] EthereumError),
+    /// It has why a Nitro chain's contracts are not as a command needs them.
+    #[error("{0}")]
+    Unfit(String),
     #[error("the gateway gave a wrong answer")]
     WrongAnswer,
     #[error("the Ethereum node shows no settlement contract at {0}")]

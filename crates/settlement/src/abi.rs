@@ -2,13 +2,15 @@
 //!
 //! Each function that makes calldata is named after the contract's.
 
+pub mod validator;
+
 use larkspur_wire::{Cursor, Malformed};
 use strum::IntoEnumIterator;
 
 use self::Argument::{Bytes, Word};
 use crate::certificate::Certificate;
 use crate::listings::PayloadProof;
-use crate::nitro::{NitroCertificate, Receipt};
+use crate::nitro::Receipt;
 use crate::refusal::Refusal;
 use crate::term::{Term, TermId};
 use crate::tree::{Hash, keccak};
@@ -51,13 +53,6 @@ pub fn receipt(slot: u64) -> Vec<u8> {
 /// Asks whether `proof` holds. [`parse_bool`] reads the answer.
 pub fn verify_payload(proof: &PayloadProof) -> Vec<u8> {
     call("verifyPayload(bytes32,bytes)", &[Word(proof.digest().0), Bytes(&proof.to_bytes())])
-}
-
-/// Asks whether a Nitro `certificate` is valid. [`parse_bool`] reads the answer.
-pub fn validate_certificate(certificate: &NitroCertificate) -> Vec<u8> {
-    let bytes = certificate.to_bytes();
-    let framed = [&(bytes.len() as u64).to_be_bytes()[..], &bytes].concat();
-    call("validateCertificate(bytes)", &[Bytes(&framed)])
 }
 
 /// Asks for 32 bytes of a payload, given their [opening](crate::open_payload). [`parse_bytes`] reads the answer.
@@ -112,22 +107,6 @@ pub fn parse_bytes(answer: &[u8]) -> Result<&[u8], Malformed> {
 /// The refusal that the `data` of a revert stands for, if it is one of the contract's.
 pub fn parse_refusal(data: &[u8]) -> Option<Refusal> {
     Refusal::iter().find(|refusal| call(&format!("{refusal:?}()"), &[]) == data)
-}
-
-/// Whether the block with this `bloom` of its logs may be one in which any deployment of the contract
-/// took the root of `slot`. If not, none did.
-pub fn may_have_taken_root(bloom: &[u8; 256], slot: u64) -> bool {
-    let has_bit = |pair: &[u8; 2]| {
-        let bit = usize::from(u16::from_be_bytes(*pair) % 2048);
-        bloom[255 - bit / 8] & (1 << (bit % 8)) != 0
-    };
-    let topics = root_taken_topics(slot);
-    topics.iter().all(|topic| keccak(&[topic]).as_chunks().0[..3].iter().all(has_bit))
-}
-
-/// The first topics of the log that a contract makes when it takes the root of `slot`.
-pub fn root_taken_topics(slot: u64) -> [Hash; 2] {
-    [keccak(&[b"RootTaken(uint64,bytes32,bytes32)"]), word(slot)]
 }
 
 enum Argument<'a> {

@@ -83,15 +83,6 @@ impl ApiKeys {
         self.secrets.retain(|key| self.clients.contains_key(&holder(key)));
     }
 
-    /// `client` with its present name and quota, unless its key has been revoked.
-    pub fn renew(&self, client: &Client) -> Option<Client> {
-        if !self.is_open {
-            Some(self.clients.get(&client.party)?.0.clone())
-        } else {
-            Some(client.clone())
-        }
-    }
-
     /// Lets in the client that has made `request`, and tells its connection whose it is.
     fn admit(&self, caller: &Caller, request: &Request) -> Result<Client, Problem> {
         let text = |name| request.headers().get(name).and_then(|value| value.to_str().ok());

@@ -11,25 +11,18 @@ use larkspur_nitro::Backend;
 use larkspur_rollup::commitment::Commitment;
 use larkspur_settlement::{Certificate, PayloadProof, Subject, Term};
 use larkspur_signers::Collector;
-use parking_lot::RwLock;
 
-use super::access::ApiKeys;
 use super::limits::{Limits, admit_get};
 
 pub(super) struct NitroBackend {
     pub gateway: Arc<Gateway>,
     pub collector: Arc<Collector>,
-    pub keys: Arc<RwLock<ApiKeys>>,
     pub limits: Arc<Limits>,
 }
 
 impl Backend for NitroBackend {
     fn payload_bytes_max(&self) -> usize {
         self.gateway.payload_bytes_max()
-    }
-
-    fn renew(&self, client: &Client) -> Option<Client> {
-        self.keys.read().renew(client)
     }
 
     fn admit(&self, client: &Client, is_write: bool) -> Option<Claim> {

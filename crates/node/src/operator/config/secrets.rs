@@ -80,7 +80,7 @@ mod tests {
 
     #[test]
     fn a_password_leaves_the_host_only_in_tls() {
-        let nitro = format!("gateway.nitro = {{ ethereum = 'URL', contract = '0x{:040x}' }}", 0);
+        let nitro = format!("gateway.nitro = {{ ethereum = 'URL', bridge = '0x{:040x}' }}", 0);
         for setting in ["gateway.nodes = ['URL']", "archive.sources = ['URL']", &nitro] {
             for url in ["http://a:SECRET@192.0.2.1", "a:SECRET@host:1", "HTTP://SECRET@host"] {
                 let line = setting.replace("URL", url);

@@ -1,18 +1,16 @@
 //! The sections of the configuration file, and the values that its keys can take.
 
-use std::io;
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use discv5::Enr;
-use larkspur_nitro::{Contract, Earlier};
+use larkspur_nitro::Rollup;
 use larkspur_protocol::LinkRates;
 use larkspur_relay::{Address, Ethereum};
 use larkspur_rollup::frames::OP_NODE_FRAME_BYTES_MAX;
-use larkspur_store::{Folder, RealFolder};
 use larkspur_text::json::Hex;
 use larkspur_text::secret::SecretUrl;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, de};
 
 use crate::api::limits::OP_NODE_INPUT_BYTES_MAX;
 use crate::error::InvalidSetting;
@@ -232,72 +230,28 @@ impl Default for Gateway {
 pub struct Nitro {
     /// The URL of an Ethereum node's JSON-RPC.
     pub ethereum: SecretUrl,
-    /// The settlement contract that the chain's disputes call.
-    pub contract: Address,
-    /// The contracts that it used before. Without this, a batch that may be another contract's is not judged.
-    pub earlier: Option<Vec<Earlier>>,
-    /// What a store waits for.
-    #[serde(default)]
-    pub depth: Depth,
+    /// The address of the chain's bridge, which leads to the contract that its prover asks.
+    pub bridge: Address,
+    /// Keys that have been removed. They are still read, so that the error can say what to do.
+    #[serde(default, skip_serializing, deserialize_with = "refuse_contracts")]
+    #[serde(alias = "earlier", alias = "depth")]
+    pub contract: (),
 }
 
-/// What a Nitro store is asked to wait for. It always waits for finality, since a replaced block would lose its batch.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Depth {
-    /// The batch's root is in a final block.
-    #[default]
-    Finalized,
-    /// Counts as `finalized`, with a warning.
-    Safe,
-    /// Counts as `finalized`, with a warning.
-    Latest,
+fn refuse_contracts<'de, D: Deserializer<'de>>(_: D) -> Result<(), D::Error> {
+    Err(de::Error::custom(
+        "has been removed. Give the chain's prover the contract of `larkspurd settlement deploy-validator`, \
+        and then replace `contract`, `earlier` and `depth` with `bridge`, the address of the rollup's bridge. \
+        contracts/README.md has the steps",
+    ))
 }
 
 impl Nitro {
-    /// A client of its contract, which is noted in `data_dir`.
-    pub(crate) fn connect(&self, data_dir: &Path) -> Result<Contract, InvalidSetting> {
+    /// A client of the chain's contracts.
+    pub(crate) fn connect(&self) -> Result<Rollup, InvalidSetting> {
         let ethereum = Ethereum::new(self.ethereum.expose())
             .map_err(|error| InvalidSetting::new("gateway.nitro.ethereum", error))?;
-        let folder = data_dir.join("nitro-contracts");
-        let has_unlisted = self
-            .has_unlisted(&folder)
-            .inspect_err(|error| {
-                tracing::error!(%error, "cannot note the Nitro contract in `data_dir`");
-            })
-            .ok();
-        if !matches!(self.depth, Depth::Finalized) {
-            tracing::warn!(
-                "`gateway.nitro.depth` has no effect: a store always waits for finality"
-            );
-        }
-        Ok(Contract {
-            ethereum,
-            address: self.contract,
-            earlier: self.earlier.clone(),
-            has_unlisted,
-        })
-    }
-
-    /// Adds `contract` to those that name the files of `folder`, and tells whether this table omits any.
-    fn has_unlisted(&self, folder: &Path) -> io::Result<bool> {
-        let (folder, present) = (RealFolder::open(folder)?, self.contract.to_string());
-        let mut used = folder.list()?;
-        let noted = if used.contains(&present) {
-            Ok(())
-        } else {
-            folder.replace(&present, "draft", &[]).map(drop)
-        };
-        let listed = self.earlier.iter().flatten().map(|earlier| earlier.contract.to_string());
-        let listed = Vec::from_iter(listed.chain([present, "draft".into()]));
-        used.retain(|contract| !listed.contains(contract));
-        for contract in &used {
-            tracing::warn!(
-                contract,
-                "`gateway.nitro.earlier` omits a contract that this gateway has served"
-            );
-        }
-        if used.is_empty() { noted.map(|()| false) } else { Ok(true) }
+        Ok(Rollup::new(ethereum, self.bridge))
     }
 }
 

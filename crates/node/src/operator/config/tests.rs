@@ -54,6 +54,16 @@ fn every_mistake_is_refused_with_its_key() {
 }
 
 #[test]
+fn removed_nitro_keys_name_the_upgrade() {
+    let table = format!("{EXAMPLE}\n[gateway.nitro]\nethereum = 'http://localhost:8545'");
+    for (key, value) in [("contract", "'0x11'"), ("earlier", "[]"), ("depth", "'finalized'")] {
+        let error = Config::parse(&format!("{table}\n{key} = {value}")).unwrap_err().to_string();
+        assert!(error.contains(&format!("`gateway.nitro.{key}`: has been removed")), "{error}");
+        assert!(error.contains("deploy-validator") && error.contains("`bridge`"), "{error}");
+    }
+}
+
+#[test]
 fn only_a_gateway_needs_a_patience_that_fits_long_slots() {
     let slow = EXAMPLE.replace("slot_ms = 12000", "slot_ms = 40000");
     assert!(Config::parse(&slow).unwrap().put_patience().is_err());
