@@ -28,8 +28,7 @@ pub fn honest() -> &'static Fixtures {
 pub fn population() -> Population {
     let address = |who| SocketAddr::from(([10, 0, 0, 1], 1000 + who as u16));
     let addresses = (0..=NODES).map(address).collect();
-    let mut population =
-        Population::with(addresses, |seed| Arc::new(QuickKeys(seed)));
+    let mut population = Population::with(addresses, |seed| Arc::new(QuickKeys(seed)));
     // If nobody could collude, one "yes" from each of two bands would rightly pass a count.
     // With more than these eight, and the one that may crash, no count could pass among so few.
     population.network.colluders_max = Share::from_thousandths(350).expect("a share");
