@@ -3,7 +3,7 @@
 
 A real client runs beside one node and gets its slots from consensus. This one makes the slots up,
 announces them to a whole network, counts the votes and says what it decided.
-See docs/chain.md.
+It keeps each member's fence in $FENCE_FOLDER, or else the current folder. See docs/chain.md.
 
     chain_client.py --jwt-secret jwt.hex --builder http://127.0.0.1:3200 http://127.0.0.1:3201 ...
 """
@@ -19,9 +19,11 @@ import itertools
 import json
 import math
 import os
+import sqlite3
 import threading
 import time
 from pathlib import Path
+from typing import Any
 from urllib.parse import urlsplit
 
 # The default timing. `Chain` goes by what the nodes publish.
@@ -29,6 +31,8 @@ SLOT_S, NOTICE_S, DEADLINE_S, HOUR_SLOTS = 12, 8, 4, 300
 RETRY_S = 0.5
 # How many old decisions go in one call.
 HISTORY_SLOTS = 64
+# More slots than can be open at once.
+OPEN_SLOTS_MAX = 64
 UNREACHABLE = (OSError, http.client.HTTPException)
 
 
@@ -40,11 +44,34 @@ class Refused(Exception):
         self.code = code
 
 
+class Fence:
+    """Which process has been given each slot. That keeps a validator from two verdicts, and a builder from two headers.
+
+    All processes with one key must be told of slots through the same fence.
+    """
+
+    def __init__(self, path: Path) -> None:
+        self.path = path
+
+    def give(self, slots: list[str], life: str) -> dict[str, str | None]:
+        """Durably gives `life` those of `slots` that nobody has. Returns who has each of them, and of the latest."""
+        with contextlib.closing(sqlite3.connect(self.path, timeout=60)) as record, record:
+            record.execute("BEGIN IMMEDIATE")
+            # A record that is missing may have been lost, so a new one gives its first slots to nobody.
+            taker = life if record.execute("SELECT 1 FROM sqlite_master").fetchone() else None
+            record.execute("CREATE TABLE IF NOT EXISTS given (slot INTEGER PRIMARY KEY, life TEXT)")
+            record.executemany("INSERT OR IGNORE INTO given VALUES (?, ?)", [(slot, taker) for slot in slots])
+            rows = record.execute("SELECT * FROM given ORDER BY slot DESC LIMIT ?", [OPEN_SLOTS_MAX]).fetchall()
+            rows += [record.execute("SELECT * FROM given WHERE slot = ?", [slot]).fetchone() for slot in slots]
+        return {str(slot): holder for slot, holder in rows}
+
+
 class Node:
     """One node's end of the chain interface."""
 
     def __init__(self, url, secret):
         self.address, self.secret = urlsplit(url).netloc, secret
+        self.fence = Fence(Path(os.environ.get("FENCE_FOLDER", "."), f"{self.address}.fence"))
         self.uses_tls = url.startswith("https:")
 
     def token(self):
@@ -80,7 +107,14 @@ class Node:
         """The lists are taken only after the life has been read. That is what makes them fresh."""
         life = self.call("/chain/v1/status")["life"]
         sets, slots = sets_and_slots()
-        self.call("/chain/v1/join", {"life": life, "validator_sets": sets, "slots": slots})
+        holders = self.fence.give([slot["slot"] for slot in slots[-OPEN_SLOTS_MAX:]], life)
+        given = [{"slot": slot, "life": holder} for slot, holder in holders.items()]
+        self.call("/chain/v1/join", {"life": life, "validator_sets": sets, "slots": slots, "given": given})
+
+    def announce(self, slot: dict[str, Any]) -> None:
+        """The life is read afresh, so that no slot is wasted on a process that has ended."""
+        holder = self.fence.give([slot["slot"]], self.call("/chain/v1/status")["life"])[slot["slot"]]
+        self.call("/chain/v1/slots" + (f"?life={holder}" if holder else ""), slot)
 
     def confirm(self, slot):
         """Has the node fetch the whole blob of `slot`. Returns its header, or None if it did not come."""
@@ -195,7 +229,7 @@ class Chain:
                 time.sleep(RETRY_S)
 
     def announce(self, member, slot):
-        member.call("/chain/v1/slots", slot)
+        member.announce(slot)
 
     def tell_decisions(self, member, slot):
         """Sends the decision on `slot`, and then every earlier one that the member asks for, until a new slot is out.

@@ -28,3 +28,5 @@ The simulator and the devnet start every run themselves, and their nodes do not 
 
 **What it costs** (derived). Each node sends and answers 16 datagrams in a slot, about 3 kB. A node that is cut off from the announcement on has no verdict, where it had "unavailable". A builder that no validator answers publishes nothing.
 Where over half of the registrars are silent, a node that restarts within a slot can record only 440 ms after its join. A process of bb811bb2 and a newer one do not notice each other, and older peers count claims as malformed datagrams.
+
+**Since then** [the consensus client is the fence](fence.md). Claims remain for two clients with one key, nothing waits for them, and the simulator and the devnet run them.

@@ -1,5 +1,6 @@
 //! The store's files: however they are damaged, nothing is read back that was not written.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use larkspur_grid::Axis;
@@ -27,7 +28,8 @@ pub fn verdict_log(input: &[u8]) {
     let mut store = open(&folder);
     let stands = store.verdicts.record(next.clone());
     let all = store.verdicts.all().unwrap();
-    assert!(all.is_sorted_by(|a, b| a.verdict().slot < b.verdict().slot));
+    let slots = BTreeSet::from_iter(all.iter().map(|synced| synced.verdict().slot));
+    assert_eq!(slots.len(), all.len(), "a slot has two verdicts");
     assert!(stands.is_err() || all.contains(&stands.unwrap()));
     drop(store);
     assert_eq!(open(&folder).verdicts.all().unwrap(), all);

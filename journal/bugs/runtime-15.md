@@ -14,5 +14,8 @@ processes).
 
 **Found by.** The review.
 
-**Open.** The node still decides nothing until its log is removed. Since [claims](../claims.md), that takes a wrong number which a peer was told too, because a node that is alone with one hears no answer, and records nothing.
-`a_node_that_once_decided_a_wrongly_high_number_decides_the_true_slots_again` is marked.
+## Fixed
+
+The first fix only named the cause, and the node decided nothing until its log was removed. Since [the fence](../fence.md), a record bars only its own slot, and the log is trimmed in the order of writing. `log_ahead` is gone.
+
+**Test.** `superseded_log` (real), `a_wrongly_high_number_in_the_log_bars_no_other` and `the_log_stays_small_and_a_wrongly_high_number_bars_no_other`.

@@ -72,3 +72,31 @@ Such a client can get the same today by announcing a slot to one process only.
 
 **A tester attacked this argument,** by reading. It stands for rules among peers. But the chain is not the only judge that could separate two runs: a lease that the operator keeps elsewhere would too.
 Its second step also has a run in doubt owe a verdict, which holds only because such runs would otherwise break promise 4.
+
+## With the fence
+
+[The consensus client](../fence.md) now gives each slot to one process. With one client there is no second verdict, whatever the partition, the folders or the clocks.
+
+**Test.** `one_key_twice` and `paused_beside_a_standby` (real), `one_client_keeps_two_processes_apart_across_a_partition`, and the random histories of `crates/store/tests/failovers.rs`.
+
+## The limit
+
+**Two consensus clients with one key, whose nodes reach no common honest peer, can have two verdicts.** A client that is restored to an older record of its own counts as a second one.
+
+*Proof.* Take any design in which a node acts on its own disk and clock, and on what its client and its peers say. Let `a` and `b` have one key, each with a client of its own. Both clients hear the same chain, and share nothing else.
+
+1. Only `a` and its client exist. The builder is honest, and `a` reaches it and a set `S` with 35% of the validators. The others keep silent. Promise 4 has `a` say "available".
+2. Only `b` and its client exist. The builder is absent, and `b` reaches some validators outside `S`, or none. Promise 2 has `b` record "unavailable".
+3. Both exist, and no message passes between the two sides.
+
+In 3, `a` and its client get exactly the inputs of 1, and `b` and its client those of 2. So both record, and the verdicts differ. A design that has either keep silent breaks promise 4 in 1, or promise 2 in 2.
+
+A common peer that is hostile is as good as none, since it can answer each as if the other did not exist. So is one that answers only after a node must act. What would separate 2 from 3 is a record that both clients must
+write, on the chain or at the operator's, and then they are one fence. Two clients with one key can already sign conflicting blocks, so every chain forbids them.
+
+**What lies between.** With a common honest peer, [claims](../../spec/claims.md) stop one of the two if the answer comes before it records. Since nothing waits, they miss a process that acts within a round trip of hearing of the slot, one whose
+peers in common are not among those that both ask, and one that is so far behind that peers no longer hear it. Waiting used to close the first and the last, at the price of promise 2.
+
+Two such processes can also sign different headers of a builder that has signed both. So "a key never votes both ways" was too strong: it never signs "unavailable".
+
+`one_key_two_clients` (real) and `two_clients_across_a_partition_bring_one_verdict` are marked.

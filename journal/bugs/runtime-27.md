@@ -38,3 +38,25 @@ A member whose log already has the open slot now [repeats that verdict and its v
 `a_member_that_is_back_from_a_reboot_before_the_deadline_has_a_verdict` is marked as expected to fail.
 
 **Found by.** The promise check, as what runtime-7 leaves.
+
+## With the fence
+
+[The consensus client](../fence.md) now says which process has each slot, so the length of a break no longer matters, and neither does any clock. A member decides the open slot after any break on the same log.
+After a reboot, or on any other folder, it decides every slot that was not given to an earlier process, so every slot that was announced while it was down.
+
+**Test.** `a_slot_that_is_ours_is_decided_until_its_deadline`, `after_any_break_a_member_decides_every_slot_for_whose_deadline_it_is_back` and `fenced_restarts` (real).
+
+## The limit
+
+A member that is given a slot, reboots, and is back before that slot's deadline, at most 12 s later, skips it. No design can have it decide after every such reboot:
+
+1. The host loses power just before it writes its verdict, and boots. Promise 2 would have it decide.
+2. An image of its disk is taken at that moment. The process writes its verdict, and the host dies before it tells anybody. The image is booted elsewhere.
+
+The second process has the same disk, the same client and the same peers in both, and no memory. If it decides in 1, it does in 2, and the validator has two verdicts on two disks. The first is told as soon as that host is
+back. A word to the client or to peers before the write does not help: put the cut of 1 between the word and the write. A word after the write comes too late for 2.
+
+That is a proof for the moment of the write. It does not show that the window must be as wide as ours, which opens at the announcement. A client that gave each slot only at its start could narrow it from 12 s to 4 s, at the price of
+a call and a sync on the slot's critical path. That was not built: few hosts boot in 12 s.
+
+`a_reboot_looks_like_an_image_from_before_a_verdict` plays both histories. `a_member_that_reboots_after_it_was_given_the_slot_has_a_verdict` is marked.

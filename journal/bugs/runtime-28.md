@@ -10,10 +10,18 @@ would wait behind the timing and could lose its vote. Two syncs to time the disk
 **Open.** That attempt moves the moment, as expected: a disk that slows down at 3 s still makes the verdict late (virtual time). To be on time whatever the disk does next, a member would have to give up at the start of
 every slot, which breaks promise 4. No vote is lost, since a late or missing verdict means "unavailable".
 
-Nor can the sync be made beforehand. A note that means "unavailable, unless an "available" follows" could be durable at the announcement, and be told at the
-deadline. But a disk that has only that note is then one of two things: the original, whose "unavailable" has been told and must stand, or an image from
-before an "available" that has been voted. After a reboot nothing tells them apart ([runtime-27](runtime-27.md)), so either answer breaks promise 3. So a
-verdict needs a sync that begins after it is reached, and a disk that can take any time can make that late. This part is an argument, and was not built.
+**The limit.** No design has a verdict durable by the deadline on every disk that slows down without warning. Let `t` be the last moment at which the node would still take a blob. Promise 4 puts it seconds into the slot. Take three histories
+that are the same until just before `t`, when the disk begins to take longer than is left until the deadline:
+
+1. No blob comes.
+2. The blob comes at `t`, and the disk stays quick. The node syncs "available", and votes.
+3. As 2, but the folder is then restored from a backup that was taken just before `t`.
+
+At the deadline of 1, nothing that was written since `t` is durable. So the disk of 1, after a power cut, is the disk of 3. If that disk holds a verdict, it must be "unavailable", since no blob had come. Then in 3 a verdict that was voted
+has changed, against promise 3. If it holds none, the verdict of 1 was not durable by the deadline.
+
+That covers a note that is synced at the announcement and means 'unavailable, unless an "available" follows'. [The fence](../fence.md) does not help: after a reboot the client has given the slot to an earlier process in both 1 and 3. To have the client store the verdict
+only moves the sync to the client's disk. What remains is to tell "unavailable" before it is durable, and forget it in a crash. That records nothing by the deadline either, and the chain already takes silence to mean the same.
 
 **Test.** `a_member_whose_disk_slows_down_as_the_slot_starts_is_on_time` for what is fixed. `a_member_whose_disk_slows_down_just_before_it_gives_up_is_on_time` is marked as expected to fail.
 

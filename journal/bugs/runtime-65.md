@@ -7,8 +7,10 @@ There is no event and no vote, and the deadline's alert does not count it. The v
 
 **Tried.** To tell it before that sync, which a power cut then turned into 409. That lost a verdict that had been voted.
 
-**Open.** A third record could strike it out, but a backup from before that record would then contradict the node, against promise 3. Whichever record is the last, the disk is the same whether its sync ended just before the deadline or just after it.
+A third record could strike it out, but a backup from before that record would then contradict the node, against promise 3. Whichever record is the last, the disk is the same whether its sync ended just before the deadline or just after it.
 
-**Test.** `an_available_whose_second_sync_is_slower_than_its_first_is_not_told_late` is marked.
+**Fix.** [One sync](../fence.md#one-sync-for-a-verdict), and no claim that a record was on time. A verdict has the field `available` only until the deadline. After that it is history, and only a vote shows that it was in time.
+
+**Test.** `late_available` (real), in which the sync that makes the record ends after the deadline, and `an_available_takes_one_sync`.
 
 **Found by.** A tester.

@@ -8,10 +8,10 @@
 
 The first fix also ended its wait for most of the 16 by the join. A tester then had a standby sign a second header while those stalled for 0.7 s (real, four turns of four). That wait counts from the first claim again, and answers of [further candidates](runtime-68.md) do not shorten it (`a_standby_builder_outwaits_registrars_that_stall_although_others_answer`, which failed).
 
-**Open.** Such a builder still loses the turns that are announced in the two slots after its join.
+That left such a builder losing the turns that were announced in the two slots after its join. Since [the fence](../fence.md) it waits for no peer, so it loses none.
 
 **Rejected.** To let it sign once it has found 95% of the stake. The 16 may be up and not yet found, and have the claim of its last run. Two headers are worse than a lost turn. Candidates that are drawn by stake would close this, and would make runtime-21 cost stake too, but they change the protocol. That was not tried.
 
-**Test.** `absent_dust_costs_a_builder_that_has_long_been_joined_no_turn`, which failed before. `absent_dust_costs_a_builder_no_turn_just_after_its_start` is marked.
+**Test.** `absent_dust_costs_a_new_builder_no_turn`, which has the history that was marked.
 
 **Found by.** A tester.

@@ -13,10 +13,9 @@ from upsets import next_announcement, sleep_until, start_of, verdict_of
 
 fleet = Fleet(size=12, gateways=0)
 node, other = fleet.nodes[:2]
-# The node sleeps through a slot, so that the two have different verdicts. After 8 s it would have none.
+# The node sleeps through a slot, so that the two have different verdicts.
 slot = next_announcement(fleet)
 wait_for("the node has heard of it", lambda: node.ask("/chain/v1/status")[1]["latest_slot"] == slot["slot"])
-sleep_until(start_of(slot) - 1)
 node.process.send_signal(signal.SIGSTOP)
 sleep_until(start_of(slot) + 4.5)
 node.process.send_signal(signal.SIGCONT)

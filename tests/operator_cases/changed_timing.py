@@ -47,7 +47,8 @@ read = run("get", "--node", f"http://127.0.0.1:{laggard.port}", "--slot", str(ol
 check(read.returncode == 0, f"custodians serve the old slot: {read.stderr.decode().strip()}")
 
 restart(laggard, before=SHORT, after="samples = 75\n")
-join = {"life": laggard.ask("/chain/v1/status")[1]["life"], "validator_sets": chain.sets, "slots": chain.slots}
+life = laggard.ask("/chain/v1/status")[1]["life"]
+join = {"life": life, "validator_sets": chain.sets, "slots": chain.slots, "given": []}
 status, message = laggard.ask("/chain/v1/join", join)
 check(status == 409 and "slot_ms" in message, f"a node that expects 12 s refuses the chain: {message}")
 check(any(laggard.data.rglob(f"*{old_slot}.columns")), "and keeps its custody")

@@ -39,8 +39,6 @@ def check_verdict(number, missed):
     with mock.patch("time.time", return_value=time.time() - 420):
         node.api.join(lambda: (companion.sets, []))
     wait_for("the node has joined", lambda: any(it["message"] == "joined the chain" for it in node.log()), 5)
-    # A step of the clock does not shorten a newcomer's first 8 s, so those must really pass.
-    time.sleep(8)
     set_clock(node, 0)
     set_syncs(node, delay_ms=300)
     note_syncs(node)

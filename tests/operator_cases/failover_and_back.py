@@ -1,6 +1,6 @@
-"""A node's key moves to an empty folder after an announcement, and back within that slot. It is not decided again.
+"""A node's key moves to an empty folder after an announcement, and back within that slot. It is decided once.
 
-The standby's client hears of the slot only after the join, so the standby may decide it.
+The client lags: it leaves the slot out of the standby's join, and announces it afterwards.
 """
 
 from fleet import Fleet
@@ -17,7 +17,7 @@ node.kill()
 node.data.rename(aside)
 node.start()
 node.api.join(lambda: (fleet.chain.sets, fleet.chain.slots[:-1]))
-node.api.call("/chain/v1/slots", slot)
+node.api.announce(slot)
 sleep_until(start_of(slot) + 2.5)
 first = verdict_of(node, slot)
 node.kill(wipe=True)
@@ -27,5 +27,5 @@ fleet.join([node])
 sleep_until(start_of(slot) + 4.5)
 second = verdict_of(node, slot)
 print(first, second, sep="\n")
-check(second == 404, "the first folder reaches no verdict on that slot")
+check(first == 404 and isinstance(second, dict), "only the first folder, which was given the slot, has a verdict")
 passed()

@@ -1,7 +1,4 @@
-"""A newcomer's clock jumps ahead just after its join, and a slot starts 3 s later. It says that it sits that out.
-
-Any newcomer does so with a slot that starts within 6 s of its join. It decides the next.
-"""
+"""A newcomer's clock jumps ahead just after its join, and a slot starts 3 s later. It decides that one and the next."""
 
 import os
 import time
@@ -24,9 +21,8 @@ set_clock(node, 0)
 builder = {**others[0], "address": "127.0.0.1:9"}
 slot, later = (made_up_slot(100 + it, joined_at + 3 + 12 * it, [0], builder) for it in range(2))
 companion.announce(node, slot)
-wait_for("it says why", lambda: any(it.get("cause") == "restarted" and it["slot"] == 100 for it in node.log()), 12)
 sleep_until(start_of(later) - 8)
 companion.announce(node, later)
 wait_for("it has a verdict on the next slot", lambda: isinstance(verdict_of(node, later), dict), 30)
-check(verdict_of(node, slot) == 404, "and none on the first")
+check(isinstance(verdict_of(node, slot), dict), "and on the first")
 passed()

@@ -49,7 +49,7 @@ for _ in range(3):
 check(has_hung, "the sync of its verdict hangs")
 was_short = time.time() < start_of(slot) + 6.5
 wait_for("it has read its log", lambda: verdict_of(member, slot) != 503)
-check(verdict_of(member, slot) == 409, 'it does not give out an "available" that may have been late')
+check(verdict_of(member, slot)["vote"] is None, "it has the record, and no vote")
 if was_short:
     wait_for("after a short break it decides the next slot", lambda: isinstance(verdict_of(member, later), dict), 20)
 check(not topics_of(events, slot), "its stream has nothing on the slot that is over")

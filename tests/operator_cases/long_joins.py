@@ -22,7 +22,7 @@ def start(number):
 
 def join(node, sets, slots):
     life = node.ask("/chain/v1/status")[1]["life"]
-    return node.ask("/chain/v1/join", {"life": life, "validator_sets": sets, "slots": slots})[0]
+    return node.ask("/chain/v1/join", {"life": life, "validator_sets": sets, "slots": slots, "given": []})[0]
 
 
 node, sets = start(0)

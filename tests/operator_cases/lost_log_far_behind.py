@@ -1,7 +1,4 @@
-"""A node is back with no log, and with a clock and a client that are both 14 s behind. It does not decide again.
-
-Only its boot node can tell it the time.
-"""
+"""A node is back with no log, and with a clock and a client that are both 14 s behind. It does not decide again."""
 
 from fleet import Fleet
 from harness import check, passed, wait_for
@@ -17,7 +14,7 @@ node.kill(wipe=True)
 start_with_clock(node, -BEHIND_S)
 node.api.join(lambda: (fleet.chain.sets, behind))
 sleep_until(start_of(slot) + BEHIND_S - 8)
-node.api.call("/chain/v1/slots", slot)
+node.api.announce(slot)
 sleep_until(start_of(slot) + BEHIND_S + 5)
 check(verdict_of(node, slot) == 404, "it has no second verdict on that slot")
 passed()

@@ -2,7 +2,6 @@
 
 import os
 import tempfile
-import time
 from pathlib import Path
 
 from fleet import Fleet
@@ -14,13 +13,13 @@ with tempfile.TemporaryDirectory(dir="/dev/shm") as base:
     node = fleet.nodes[1]
 
     def warnings():
-        return sum("every restart will cost a slot" in it["message"] for it in node.log())
+        return sum("a restart will cost the open slots" in it["message"] for it in node.log())
 
     check(warnings() == 0, "it has nothing to say at the start")
     place = next(Path(base).iterdir())
     place.chmod(0o777)
     wait_for("it warns once its note fails", warnings, 60)
-    time.sleep(3)
+    fleet.wait_slots()
     check(warnings() == 1, "and does not repeat that")
     place.chmod(0o700)
     for it in fleet.nodes:

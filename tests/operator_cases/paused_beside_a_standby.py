@@ -1,4 +1,4 @@
-"""A node is paused while a standby has its key and decides a slot. It wakes in that slot, and must not decide it."""
+"""A node is paused while a standby has its key and is told of its slot. Only the node decides that, once it wakes."""
 
 import shutil
 import signal
@@ -13,6 +13,7 @@ node, standby = lone_node(0, 6, companion.discovery), Member("standby", by_hand.
 config = folder / "standby.toml"
 config.write_text(config.read_text().replace("boot = []", companion.discovery))
 shutil.copy(folder / f"{node.name}.key", folder / "standby.key")
+standby.api.fence = node.api.fence
 node.start()
 standby.start()
 companion.join(node, ABSENT)
@@ -22,16 +23,16 @@ sleep_until(start_of(slot) - 8)
 companion.announce(node, slot)
 wait_for("the node has heard of the slot", lambda: node.ask("/chain/v1/status")[1]["latest_slot"] == slot["slot"])
 node.process.send_signal(signal.SIGSTOP)
-# The standby's client lags a little. On a busy machine the join may be too late for it to decide.
+# The client lags a little, and leaves the slot out of the join.
 standby.api.join(lambda: (companion.sets, []))
-standby.api.call("/chain/v1/slots", slot)
+standby.api.announce(slot)
 sleep_until(start_of(slot) + 4.2)
-print("the standby answers", verdict_of(standby, slot))
+check(verdict_of(standby, slot) == 404, "the standby has no verdict")
 standby.kill()
 node.process.send_signal(signal.SIGCONT)
 
 later = slot_for_one(101, after_s=8)
 companion.announce(node, later)
 wait_for("the node decides the next slot", lambda: isinstance(verdict_of(node, later), dict), 30)
-check(verdict_of(node, slot) == 404, "and has no verdict on the one that it slept through")
+check(not verdict_of(node, slot)["available"], 'and has recorded "unavailable" on the one that it slept through')
 passed()

@@ -13,7 +13,7 @@ fleet.wait_slots()
 
 def verdicts():
     paths = [f"/chain/v1/verdicts/{slot['slot']}" for slot in decided]
-    return [[node.ask(path)[1]["available"] for path in paths] for node in fleet.nodes]
+    return [[node.ask(path)[1]["recorded"] for path in paths] for node in fleet.nodes]
 
 
 decided = fleet.chain.slots[: fleet.slots_run]

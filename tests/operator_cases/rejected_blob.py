@@ -15,7 +15,7 @@ put = ThreadPoolExecutor().submit(call, gateway.port, "/put", payload)
 fleet.wait_slots()
 fleet.chain.quorum = quorum
 
-check(gateway.ask(f"/chain/v1/verdicts/{rejected}")[1]["available"], 'the gateway\'s node said "available"')
+check(gateway.ask(f"/chain/v1/verdicts/{rejected}")[1]["ground"], 'the gateway\'s node said "available"')
 status, commitment = put.result()
 check(status == 200 and int.from_bytes(commitment[3:11]) > rejected, "the put is confirmed in a later slot")
 check(call(gateway.port, f"/get/0x{commitment.hex()}") == (200, payload), "and reads back")

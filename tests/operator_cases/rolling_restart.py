@@ -28,12 +28,13 @@ for slot in range(first_slot - 1, fleet.slots_run):
     missed = [node.name for node in fleet.nodes if node.ask(f"/chain/v1/verdicts/{slot}")[0] != 200]
     check(len(missed) <= 1, f"at most one node has no verdict on slot {slot} {missed}")
 
-# One that has lost its log may not decide the slot in which it comes back.
-next_announcement(fleet)
+# One that has lost its log may not decide the slot that it had been given.
+given = next_announcement(fleet)["slot"]
+wait_for("it is given a slot", lambda: node.ask("/chain/v1/status")[1]["latest_slot"] == given)
 node.kill(wipe=True)
 node.start()
 fleet.join([node])
 causes.clear()
 wait_for(f"ready: {node.name}", lambda: is_ready(node))
-check("restarted" in causes, "meanwhile /health said why it was not ready")
+check("not_given" in causes, "meanwhile /health said why it was not ready")
 passed()

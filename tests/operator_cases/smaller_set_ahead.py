@@ -30,6 +30,7 @@ check(node.process.poll() is None and node.health(), "and goes on running")
 
 node.kill()
 node.start()
-node.ask("/chain/v1/join", {"life": node.api.call("/chain/v1/status")["life"], "validator_sets": [small], "slots": []})
+life = node.api.call("/chain/v1/status")["life"]
+node.ask("/chain/v1/join", {"life": life, "validator_sets": [small], "slots": [], "given": []})
 check(node.process.wait(20) == 2, "but it refuses to start if that is the first set that it must serve")
 passed()

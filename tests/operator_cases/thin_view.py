@@ -21,7 +21,7 @@ def verdicts(*slots):
 
 
 unsure = verdicts(0, 1)
-check(not any(it["available"] for it in unsure), 'none says "available"')
+check(not any(it["recorded"] == "available" for it in unsure), 'none says "available"')
 check(any(it["header"] and not it["missing_samples"] for it in unsure), "although their samples came")
 check({it["reason"] for it in unsure} == {"thin_view"}, "each blames its view")
 check({node.health() for node in fleet.nodes} == {206}, "and none is ready")

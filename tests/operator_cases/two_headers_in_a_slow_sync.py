@@ -1,7 +1,7 @@
 """A builder signs two headers before the start, while a member's disk is slow. That logs both, and is restarted.
 
 With `control` its disk is quick.
-The builder is the real program: its clock is ahead, and it is restarted without its `slots-taken`.
+The builder is the real program: its clock is ahead, and it is restarted without its `slots-taken` and its fence.
 The second run is told of another spelling of its address, so that the first one's claim does not stop it.
 """
 
@@ -33,9 +33,10 @@ fleet.chain.unreachable = {builder.api}
 def build_early(slot, ahead_s):
     builder.kill()
     (builder.data / "slots-taken").unlink(missing_ok=True)
+    builder.api.fence.path.unlink()
     start_with_clock(builder, ahead_s)
     builder.api.join(lambda: (fleet.chain.sets, fleet.chain.slots[: int(slot["slot"])]))
-    builder.api.call("/chain/v1/slots", slot)
+    builder.api.announce(slot)
 
 
 def has_logged_both(member, slot):

@@ -26,7 +26,7 @@ owner.start()
 with contextlib.suppress(Refused, *UNREACHABLE):
     owner.api.join(lambda: (fleet.chain.sets, slots[:listed]))
     for slot in slots[listed:]:
-        owner.api.call("/chain/v1/slots", slot)
+        owner.api.announce(slot)
 time.sleep(3)
 print((folder / f"{owner.name}.log").read_text().splitlines()[-1])
 check(owner.process.poll() is None, "its own node runs on")

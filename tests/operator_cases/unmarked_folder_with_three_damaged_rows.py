@@ -19,7 +19,7 @@ owner.start()
 with contextlib.suppress(Refused, *UNREACHABLE):
     owner.api.join(lambda: (fleet.chain.sets, slots[:1]))
     for slot in slots[1:]:
-        owner.api.call("/chain/v1/slots", slot)
+        owner.api.announce(slot)
 
 
 def is_judged() -> bool:

@@ -99,6 +99,8 @@ class Client:
         self.about = chain.plan["members"][name]
         self.token = Node(f"http://{self.about['http']}", secret).token
         self.life, self.stream, self.named, self.announced, self.decided, self.asked = None, None, 0, 0, 0, 0
+        # The life that each slot has been given to. This client is never restarted, so it needs no disk.
+        self.given = {}
         self.missing, self.health_due_s = None, -1000
         self.first_headers, self.stale_at_s = self.headers(), self.record.now() + 65
 
@@ -109,8 +111,8 @@ class Client:
         status, answer = call(self.about["http"], path, body and json.dumps(body), self.headers(), 3)
         return status, json.loads(answer) if status and answer else None
 
-    def tell(self, what, body, **fields):
-        status, answer = self.call(f"/chain/v1/{what}", body)
+    def tell(self, what, body, query="", **fields):
+        status, answer = self.call(f"/chain/v1/{what}{query}", body)
         self.record.note("told", member=self.name, what=what, status=status, answer=answer, **fields)
         if status not in (200, 204):
             raise ConnectionError
@@ -147,12 +149,13 @@ class Client:
         if not state["joined"]:
             self.record.expect("health", "before the join", self.call("/health")[0], [206, NO_ANSWER])
         if self.life:
-            stale = self.call("/chain/v1/join", {"life": self.life, "validator_sets": [], "slots": []})[0]
+            stale = self.call("/chain/v1/join", {"life": self.life, "validator_sets": [], "slots": [], "given": []})[0]
             self.record.expect("chain", "a join for an earlier life", stale, [412, NO_ANSWER])
         sets, slots = self.chain.sets(), self.chain.slots[:]
+        given = [{"slot": one["slot"], "life": self.given.setdefault(one["slot"], state["life"])} for one in slots[-8:]]
         self.tell(
             "join",
-            {"life": state["life"], "validator_sets": sets, "slots": slots[-HOUR_SLOTS:]},
+            {"life": state["life"], "validator_sets": sets, "slots": slots[-HOUR_SLOTS:], "given": given},
             is_first=not state["joined"],
             last=int(slots[-1]["slot"]) if slots else -1,
         )
@@ -169,7 +172,7 @@ class Client:
             self.tell("validators", validators)
             self.named += 1
         for slot in self.chain.slots[self.announced :]:
-            self.tell("slots", slot, slot=int(slot["slot"]))
+            self.tell("slots", slot, f"?life={self.given.setdefault(slot['slot'], self.life)}", slot=int(slot["slot"]))
             self.announced += 1
 
     def catch_up(self):
@@ -241,6 +244,8 @@ class Client:
 
     def note(self, kind, said, **fields):
         said = {key: value for key, value in said.items() if key not in ("explanation", "vote")}
+        if "recorded" in said:
+            said["available"] = said.pop("recorded") == "available"
         if "missing_samples" in said:
             said["missing_samples"] = len(said["missing_samples"])
         self.record.note(kind, **{**said, "slot": int(said["slot"]), "member": self.name, **fields})

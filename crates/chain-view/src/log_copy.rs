@@ -17,10 +17,6 @@ const VERDICTS_KEPT: usize = 8192;
 pub enum Untellable {
     #[error("the verdict log cannot be used, or has yet to settle this verdict")]
     InDoubt,
-    #[error(
-        "the log ends in the middle of recording this verdict, so nothing shows that it was in time"
-    )]
-    Interrupted,
     #[error("the log has a verdict on this number from another chain, in which slot {0} differed")]
     OtherChain(u64),
     #[error(transparent)]
@@ -51,8 +47,6 @@ pub struct LogCopy {
     pub unproven: Option<Unproven>,
     /// The slots whose verdict the log failed to sync, and may yet give.
     pub untold: BTreeSet<u64>,
-    /// The slots of which the log has only a provisional "available".
-    pub provisional: BTreeSet<u64>,
     /// The slot and the deadline of the last "available" that the log has begun to write.
     pub(crate) writing: Option<(u64, Time)>,
     /// The randomness that slots had when they were decided, as of the last copy of the log.
@@ -72,9 +66,6 @@ impl LogCopy {
         now: Time,
     ) -> Result<Option<&Verdict>, Untellable> {
         let Some(verdict) = self.verdicts.get(&slot) else {
-            if self.provisional.contains(&slot) {
-                return Err(Untellable::Interrupted);
-            }
             // After the deadline a client may take "no record" as final.
             let is_known = self.is_log_copied && !self.is_overdue(slot, now);
             return is_known.then_some(None).ok_or(Untellable::InDoubt);

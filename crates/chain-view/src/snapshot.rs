@@ -106,6 +106,8 @@ pub struct Snapshot {
     pub is_cut_off: bool,
     /// The last slot that this builder has found an earlier run to have taken on.
     pub taken_earlier: Option<u64>,
+    /// The latest slots that the consensus client has announced, and has not given to this process.
+    pub not_given: BTreeSet<u64>,
     /// Why a builder cannot record the slots that it takes on, if it cannot.
     pub builder_disk: Option<DiskError>,
 }
@@ -137,9 +139,13 @@ impl Snapshot {
     /// signed a header. This one publishes nothing in it.
     pub fn skipped_slot(&self, builder: Validator, now: Time) -> Option<u64> {
         let open = self.schedule.slots.values().rev().take_while(|info| now < info.end());
-        let own = open.filter(|info| info.builder.validator == builder).map(|info| Some(info.slot));
-        own.filter(|&slot| slot < self.schedule.first_slot_after_join || slot == self.taken_earlier)
-            .last()?
+        let own = open.filter(|info| info.builder.validator == builder).map(|info| info.slot);
+        own.filter(|&slot| {
+            Some(slot) < self.schedule.first_slot_after_join
+                || Some(slot) == self.taken_earlier
+                || self.not_given.contains(&slot)
+        })
+        .last()
     }
 
     /// The share of the latest slot's validators that are in the view, counting this node.

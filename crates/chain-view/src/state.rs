@@ -270,6 +270,10 @@ impl Observer for NodeState {
                 self.unverified
                     .add(*contact, set.is_some_and(|set| set.contains(contact.validator)));
             }
+            &Input::Given { slot, is_ours: false } => self.update(|snapshot| {
+                snapshot.not_given.retain(|earlier| snapshot.schedule.slots.contains_key(earlier));
+                snapshot.not_given.insert(slot);
+            }),
             Input::Slot(info) => {
                 self.snapshot.send_modify(|snapshot| snapshot.schedule.announce(now, info))
             }

@@ -71,12 +71,15 @@ impl ChainClient {
 
     /// Starts a thread that gives `deliver` one [`Input::Joined`] and then an [`Input::Slot`] for
     /// each later slot, until it refuses one. The thread outlasts any outage of the service.
+    ///
+    /// A `node` names its validator and the ID of its verdict log, and gets an [`Input::Given`] where one is needed.
     pub fn follow(
         self,
+        node: Option<(Validator, u64)>,
         mut deliver: impl FnMut(Input) -> Result<(), Stopped> + Send + 'static,
     ) -> io::Result<()> {
         let mut next = None;
-        self.keep_listening(move || self.relay(&mut next, &mut deliver))
+        self.keep_listening(move || self.relay(node, &mut next, &mut deliver))
     }
 
     /// Starts a thread that gives `deliver` each decision of the last hour and then each new one,
@@ -116,18 +119,26 @@ impl ChainClient {
     /// Passes on one connection's slots from `next` on, which is `None` until the first answer.
     fn relay(
         &self,
+        node: Option<(Validator, u64)>,
         next: &mut Option<u64>,
         deliver: &mut impl FnMut(Input) -> Result<(), Stopped>,
     ) -> io::Result<()> {
-        let (stream, mut codec) = self.open_slots(&Request::Follow)?;
+        let (stream, mut codec) = self.open_slots(&Request::Follow(node))?;
         loop {
             let mut slots = frames::read_answer(&stream, |input| frames::slots(&mut codec, input))?;
-            slots.retain(|info| Some(info.slot) >= *next);
-            let after = slots.last().map_or(next.unwrap_or(0), |info| info.slot.saturating_add(1));
-            let delivered = match next.replace(after) {
-                None => deliver(Input::Joined(slots)),
-                Some(_) => slots.into_iter().map(Input::Slot).try_for_each(&mut *deliver),
-            };
+            slots.retain(|(info, _)| Some(info.slot) >= *next);
+            let newest = slots.last().map(|(info, _)| info.slot);
+            let after = newest.map_or(next.unwrap_or(0), |slot| slot.saturating_add(1));
+            let is_join = next.replace(after).is_none();
+            let given = slots.iter().filter(|(_, is_ours)| node.is_some() && *is_ours == is_join);
+            let given = given.map(|&(ref info, is_ours)| Input::Given { slot: info.slot, is_ours });
+            let mut inputs = Vec::from_iter(given);
+            let slots = slots.into_iter().map(|(info, _)| info);
+            match is_join {
+                true => inputs.push(Input::Joined(slots.collect())),
+                false => inputs.extend(slots.map(Input::Slot)),
+            }
+            let delivered = inputs.into_iter().try_for_each(&mut *deliver);
             if delivered.is_err() {
                 return Ok(());
             }
@@ -153,10 +164,11 @@ impl ChainClient {
 impl ChainFeed for ChainClient {
     fn subscribe(
         &self,
+        node: Option<(Validator, u64)>,
         slots: InputSender,
         decisions: Box<dyn Fn(Arc<Decision>) + Send>,
     ) -> io::Result<()> {
-        self.follow(move |input| slots(input))?;
+        self.follow(node, move |input| slots(input))?;
         self.follow_decisions(move |decision| {
             decisions(decision);
             Ok(())

@@ -27,8 +27,9 @@ pub(super) enum Request {
     Peers,
     /// Asks to make a key a validator. The answer is its number.
     Enrol(PublicKey),
-    /// Asks for a list of the slots announced so far, and then for a list of one for each new slot.
-    Follow,
+    /// Asks for a list of the slots announced so far, and then for a list of one for each new slot. A node
+    /// names its validator and the ID of its verdict log. Each slot comes with whether it has been given to that log.
+    Follow(Option<(Validator, u64)>),
     /// Hands in a vote. The answer is an empty frame if the vote counts.
     Vote(Box<Vote>),
     /// Asks for a frame for each decision of the last hour, and then for each new one.
@@ -48,7 +49,14 @@ impl Request {
             Self::Network => vec![0],
             Self::Peers => vec![1],
             Self::Enrol(key) => [&[2][..], &key.0].concat(),
-            Self::Follow => vec![3],
+            Self::Follow(node) => {
+                let mut out = vec![3];
+                if let Some((validator, log_id)) = node {
+                    out.put_u32_le(validator.0);
+                    out.put_u64_le(*log_id);
+                }
+                out
+            }
             Self::Decisions => vec![9],
             Self::Newcomers => vec![10],
             Self::Settle { signer, collects } => {
@@ -77,7 +85,7 @@ impl Request {
             0 => Self::Network,
             1 => Self::Peers,
             2 => Self::Enrol(PublicKey(input.array()?)),
-            3 => Self::Follow,
+            3 => Self::Follow(input.list(|input| Ok((input.validator()?, input.u64()?)))?.pop()),
             4 => Self::Vote(Box::new(Vote {
                 slot: input.u64()?,
                 voter: input.validator()?,
@@ -136,8 +144,8 @@ pub(super) fn network(input: &mut Cursor) -> Result<Network, Malformed> {
 pub(super) fn slots(
     codec: &mut SlotCodec,
     input: &mut Cursor,
-) -> Result<Vec<Arc<SlotInfo>>, Malformed> {
-    input.list(|input| codec.decode(input).map(Arc::new))
+) -> Result<Vec<(Arc<SlotInfo>, bool)>, Malformed> {
+    input.list(|input| Ok((Arc::new(codec.decode(input)?), input.bool()?)))
 }
 
 pub(super) fn write_decision(

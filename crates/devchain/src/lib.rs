@@ -2,7 +2,7 @@
 //!
 //! A node could work out a [`DevChain`](larkspur_wire::DevChain) from its own clock, but must
 //! not: with an old disk and a clock that has stepped back, it would decide a slot twice. So it
-//! asks a [`ChainServer`], through a [`ChainClient`], which slots are already out.
+//! asks a [`ChainServer`], through a [`ChainClient`], which slots are already out, and which are its own.
 //!
 //! Each TCP connection carries one request. Nothing is authenticated and anybody may enrol, so the
 //! service is for development only.
@@ -10,6 +10,7 @@
 mod client;
 mod courier;
 mod enrolment;
+mod fence;
 mod finaliser;
 mod frames;
 mod server;

@@ -27,6 +27,7 @@ use tokio::runtime::Runtime;
 
 use crate::client::ChainClient;
 use crate::enrolment::{self, Enrolments};
+use crate::fence::Fence;
 use crate::finaliser::{Finaliser, slots_kept};
 use crate::frames::{self, Request};
 use crate::terms::Board;
@@ -77,6 +78,7 @@ struct Service {
     setup: ChainSetup,
     tallies: Mutex<BTreeMap<u64, VoteTally>>,
     enrolments: Mutex<Enrolments>,
+    fence: Fence,
     board: tokio::sync::watch::Sender<Board>,
 }
 
@@ -92,7 +94,8 @@ impl ChainServer {
     pub fn start(listener: TcpListener, setup: ChainSetup) -> io::Result<Self> {
         let address = listener.local_addr()?;
         let (tallies, enrolments, board) = Default::default();
-        let service = Arc::new(Service { setup, tallies, enrolments, board });
+        let fence = Fence::new(setup.chain.announced_by((setup.clock)()));
+        let service = Arc::new(Service { setup, tallies, fence, enrolments, board });
         service.load_newcomers();
         let mut listeners = vec![(listener, Callers::ThisHost)];
         if let Deciding::Here(_, Some(listener)) = &service.setup.deciding {
@@ -174,9 +177,9 @@ impl Service {
                     .send_modify(|board| board.registrations.extend(signer.map(|boxed| *boxed)));
                 return self.settle(&mut stream, collects).await;
             }
-            Request::Follow => {
+            Request::Follow(node) => {
                 connection.trust(address);
-                return self.announce(&mut stream).await;
+                return self.announce(&mut stream, node).await;
             }
         }
         frames::send(&mut stream, &answer).await
@@ -310,14 +313,27 @@ impl Service {
         Ok(())
     }
 
-    async fn announce(&self, stream: &mut TcpStream) -> io::Result<()> {
+    async fn announce(
+        &self,
+        stream: &mut TcpStream,
+        node: Option<(Validator, u64)>,
+    ) -> io::Result<()> {
         let (mut slots, mut codec) = (self.slots_out(), SlotCodec::default());
         loop {
             let mut frame = Vec::new();
-            slots.clone().for_each(|slot| codec.encode(&mut frame, &self.slot(slot)));
+            for info in slots.clone().map(|slot| self.slot(slot)) {
+                codec.encode(&mut frame, &info);
+                let now = (self.setup.clock)();
+                frame.push(node.is_some_and(|node| self.fence.give(now, &info, node)).into());
+            }
             frames::send(stream, &frame).await?;
             slots = slots.end..slots.end + 1;
-            self.await_announcement(slots.start).await;
+            // A slot must not go to a process that has ended.
+            tokio::select! {
+                biased;
+                _ = stream.read_u8() => return Ok(()),
+                () = self.await_announcement(slots.start) => {}
+            }
         }
     }
 

@@ -91,11 +91,28 @@ fn fixture_with(deciding: Deciding) -> Fixture {
 fn a_node_is_told_what_is_out_already_and_then_of_each_new_slot() {
     let Fixture { client, chain, clock, server: _server, .. } = fixture();
     let (deliver, inputs) = mpsc::channel();
-    client.follow(move |input| deliver.send(input).map_err(|_| Stopped)).unwrap();
+    client.follow(None, move |input| deliver.send(input).map_err(|_| Stopped)).unwrap();
     let out = [0, 1, 2].map(|slot| chain.slot(slot));
     assert!(matches!(inputs.recv(), Ok(Input::Joined(slots)) if slots == out));
     clock.fetch_add(1, Ordering::Relaxed);
     assert!(matches!(inputs.recv(), Ok(Input::Slot(info)) if info == chain.slot(3)));
+}
+
+#[test]
+fn an_open_slot_goes_to_one_log_of_a_validator() {
+    let Fixture { client, clock, server: _server, .. } = fixture();
+    clock.fetch_add(1, Ordering::Relaxed);
+    let given = [(0, 7), (0, 8), (0, 7), (1, 8)].map(|(validator, log_id)| {
+        let (deliver, inputs) = mpsc::channel();
+        let node = Some((Validator(validator), log_id));
+        client.follow(node, move |input| deliver.send(input).map_err(|_| Stopped)).unwrap();
+        Vec::from_iter(inputs.iter().map_while(|input| match input {
+            Input::Given { slot, is_ours: true } => Some(slot),
+            _ => None,
+        }))
+    });
+    // Slot 2 is open too, but it was out before the service started.
+    assert_eq!(given, [vec![3], vec![], vec![3], vec![3]]);
 }
 
 #[test]
@@ -115,7 +132,7 @@ fn a_newcomer_is_a_validator_from_the_next_slot_to_be_announced_and_is_in_the_dr
     assert_eq!(client.enrol(key).unwrap(), number);
 
     let (deliver, inputs) = mpsc::channel();
-    client.follow(move |input| deliver.send(input).map_err(|_| Stopped)).unwrap();
+    client.follow(None, move |input| deliver.send(input).map_err(|_| Stopped)).unwrap();
     let Ok(Input::Joined(slots)) = inputs.recv() else { panic!("the join comes first") };
     assert_eq!(slots[2], chain.slot(2));
     assert_eq!(slots[3].validators.key(number), Some(&key));

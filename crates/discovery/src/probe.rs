@@ -8,7 +8,7 @@
 //! | 2 | a flag, and any padding | answers with one byte, or with [`LOAD_BYTES`] if the flag is set |
 //!
 //! An empty answer is a refusal. What is learned here is shown to the operator, and changes nothing
-//! that a node does, except that a clock which is ahead keeps a new tenure waiting.
+//! that a node does.
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::time::{Duration, Instant};
@@ -61,23 +61,15 @@ pub struct Skew {
     pub ahead_ms: f64,
     /// By how much that may be wrong: half the round trip.
     pub error_ms: f64,
-    /// What the other's clock said, and when that was by the steady clock.
-    read: (Time, Instant),
 }
 
 impl Skew {
-    /// The outcome of an exchange that was `sent` at that time of both our clocks, and in which the other
+    /// The outcome of an exchange that was `sent` at that time, and in which the other
     /// said `theirs`. It is taken to have said so halfway through the `round_trip`.
-    fn new(sent: (Time, Instant), round_trip: Duration, theirs: Time) -> Self {
+    fn new(sent: Time, round_trip: Duration, theirs: Time) -> Self {
         let error_ms = round_trip.as_secs_f64() * 500.0;
-        let ahead_ms = (sent.0.0 as f64 - theirs.0 as f64) / 1e3 + error_ms;
-        Self { ahead_ms, error_ms, read: (theirs, sent.1 + round_trip / 2) }
-    }
-
-    /// What the other's clock says now, however this machine's has been set since.
-    pub fn theirs(&self) -> Time {
-        let (theirs, at) = self.read;
-        Time(theirs.0.saturating_add((steady_now() - at).as_micros() as u64))
+        let ahead_ms = (sent.0 as f64 - theirs.0 as f64) / 1e3 + error_ms;
+        Self { ahead_ms, error_ms }
     }
 }
 
@@ -86,10 +78,10 @@ impl Service {
     pub async fn skew(&self, peer: &Enr) -> Option<Skew> {
         let mut skews = Vec::new();
         for _ in 0..4 {
-            let sent = (system_time(), steady_now());
+            let (sent, began) = (system_time(), steady_now());
             let Some(answer) = self.talk(peer, PROTOCOL, vec![CLOCK]).await else { break };
             let theirs = answer.try_into().map(|bytes| Time(u64::from_le_bytes(bytes)));
-            skews.extend(theirs.map(|theirs| Skew::new(sent, steady_now() - sent.1, theirs)));
+            skews.extend(theirs.map(|theirs| Skew::new(sent, steady_now() - began, theirs)));
         }
         skews.into_iter().min_by(|a, b| a.error_ms.total_cmp(&b.error_ms))
     }
@@ -205,16 +197,6 @@ impl Helper {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    /// The reading dates from when this clock was an hour behind. Now it agrees with the other.
-    #[test]
-    fn a_step_of_this_clock_after_a_reading_does_not_move_the_other() {
-        let (began, now) = (steady_now(), system_time());
-        let skew = Skew::new((now - Duration::from_secs(3600), began), Duration::ZERO, now);
-        assert_eq!(skew.ahead_ms, -3.6e6);
-        let theirs = skew.theirs();
-        assert!((now..=now + (steady_now() - began)).contains(&theirs));
-    }
 
     #[test]
     fn a_shapers_burst_does_not_count_towards_the_rate() {

@@ -1,19 +1,16 @@
-//! Fencing: a run decides a slot, or signs its header, only once it has claimed the slot at its peers.
+//! Claims: how two processes of one key find each other, if no single consensus client keeps them apart.
 //!
-//! Every run of a validator goes to the same few peers, its *registrars*. Each keeps the claim, and answers
-//! with those of the validator's other runs, its *rivals*. A run leaves alone any slot that a rival's claim
-//! covers, and any slot in which it hears from nobody. None of that rests on a disk, a clock or a client.
-//! `spec/claims.md` has the rules.
+//! Every process of a validator sends its claim of a slot to the same few peers, its *registrars*. Each keeps the
+//! claim, and answers with those of the validator's other processes, its *rivals*. A process that is shown a
+//! rival's claim leaves that slot alone. `spec/claims.md` has the rules.
 //!
-//! A run that did not hold the last slot first only asks, with a claim that does not cover the new one. So a
+//! A node that did not hold the last slot first only asks, with a claim that does not cover the new one. So a
 //! second process that is started by mistake finds the slot taken, and does not spoil it for the first.
 //!
 //! Invariants:
-//! - If one honest registrar answers two runs in time, one of them at most has the right to a slot.
-//! - Nothing that peers say keeps the only run of a validator from a slot, and neither does the silence of most.
-//! - Views differ, so a run goes on asking until most of the *first* candidates, which are the same for all, have answered.
-//! - While no registrar answers, further peers get the claim too. Their answers can take a right away, and never hasten one.
-//! - Waiting is counted in tries and not in time, so a pause does not pass for the registrars' silence.
+//! - Nothing waits for an answer, and nothing that peers say keeps a validator's only process from a slot.
+//! - If one honest registrar answers two processes before they act, one of them at most acts.
+//! - Views differ, so a process goes on asking until most of the *first* candidates, which are the same for all, have answered.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -24,8 +21,7 @@ use rand::RngExt;
 
 use crate::endpoint::Env;
 use crate::tuning::claims::{
-    DOUBLINGS_MAX, HEAD_START_IN, INSISTS_IN, NEW_FOR_SLOTS, NEW_VIEW_SHARE, REGISTRARS, RUNS_KEPT,
-    TRIES_AWAITED, TRIES_MAX, TRY_GAPS,
+    DOUBLINGS_MAX, HEAD_START_IN, REGISTRARS, RUNS_KEPT, TRIES_MAX, TRY_GAPS,
 };
 use crate::tuning::slot::SLOTS_LIVE_MAX;
 
@@ -33,29 +29,12 @@ use crate::tuning::slot::SLOTS_LIVE_MAX;
 /// so the steps reach everybody, and it keeps neighbours, who may share a host, apart.
 const STRIDE: u64 = 2_654_435_761;
 
-/// Whether a run may act in a slot.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Right {
-    /// It has yet to find out.
-    Pending,
-    /// It has heard from no peer since it asked, and goes on asking.
-    Unanswered,
-    /// It may, unless a late answer still shows a rival.
-    Granted,
-    /// It may not, because a rival has claimed the slot or this run has not.
-    Refused,
-}
-
 /// One run's claims.
 pub(crate) struct Claimant {
     /// Its claim, but for the slot and the tag.
     own: Claim,
     /// Whether it held the last slot.
     is_holder: bool,
-    /// Until when it is new to claiming, and may still be finding its peers.
-    is_new_until: Time,
-    /// For a builder, until when it has only just joined, and cannot go by a part of the stake.
-    must_find_all_until: Time,
     /// When it last heard of a slot.
     heard_at: Time,
     /// Whether it has held no slot since a gap between announcements. The chain may have skipped a slot, or
@@ -80,16 +59,12 @@ struct Round {
     info: Arc<SlotInfo>,
     /// Whether the run would act in the slot. If not, it only shows its rivals that it is alive.
     is_wanted: bool,
-    /// If the run was new when the slot was announced, and did not hold the last: the share of the stake
-    /// that it must have found, if it has found none of its first candidates.
-    share_needed: Option<f64>,
-    /// Until when it insists on a majority of the first candidates.
-    insists_until: Time,
-    /// Whether what it is sending covers the slot.
-    is_claiming: bool,
-    right: Right,
+    /// Whether a rival has claimed the slot.
+    has_rival: bool,
     /// When it asks a second time, before any claim. By then a rival that is alive has asked too.
     asks_again_at: Option<Time>,
+    /// When it will claim the slot, while what it sends does not yet cover it.
+    claims_at: Option<Time>,
     /// When it stops asking.
     ends_at: Time,
     asking: Asking,
@@ -101,10 +76,6 @@ struct Asking {
     nonce: u32,
     tries: u32,
     next_try: Option<Time>,
-    /// [`Env::hellos_answered`] at the first try.
-    heard_before: u64,
-    /// How many tries it has made while it was in touch. Earlier ones may all have been lost in a cut.
-    tries_in_touch: u32,
     /// How often each registrar has been asked.
     asked: BTreeMap<Validator, u32>,
     answered: BTreeSet<Validator>,
@@ -115,8 +86,8 @@ struct Asking {
 }
 
 impl Asking {
-    fn new(env: &mut Env, first_try: Time) -> Self {
-        Self { nonce: env.rng.random(), next_try: Some(first_try), ..Self::default() }
+    fn new(env: &mut Env) -> Self {
+        Self { nonce: env.rng.random(), next_try: Some(env.now()), ..Self::default() }
     }
 
     /// Queues the question for the *spares*, who follow the registrars among the candidates `in_view`. A view
@@ -130,30 +101,22 @@ impl Asking {
         let spares = in_view.take(REGISTRARS << self.doublings).skip(REGISTRARS);
         self.unsent.extend(spares.filter(|spare| !self.spares.contains(spare)));
     }
-
-    /// Whether a datagram has got to some peer, and its answer back, since the first try.
-    fn is_in_touch(&self, env: &Env) -> bool {
-        !self.answered.is_empty() || env.hellos_answered > self.heard_before
-    }
 }
 
 impl Claimant {
-    /// The claimant of a builder's process, which has followed the chain since `joined`.
-    pub fn of_builder(env: &mut Env, joined: Time) -> Self {
+    /// The claimant of a builder's process.
+    pub fn of_builder(env: &mut Env) -> Self {
         let run = env.rng.random();
-        let mut claimant = Self::of_node(env, run, 0, false);
+        let mut claimant = Self::of_node(env, run, 0);
         claimant.own.is_builder = true;
-        claimant.must_find_all_until = joined + env.timing().slot() * NEW_FOR_SLOTS;
         claimant
     }
 
-    /// The claimant of a node whose log has the number `run`, and that has joined before `first_slot`.
-    pub fn of_node(env: &Env, run: u64, first_slot: u64, is_resumed: bool) -> Self {
+    /// The claimant of a node whose log has the ID `run`, and that has joined before `first_slot`.
+    pub fn of_node(env: &Env, run: u64, first_slot: u64) -> Self {
         Self {
             own: Claim { run, since: env.wall_time(), ..Claim::default() },
-            is_holder: is_resumed,
-            is_new_until: env.now() + env.timing().slot() * NEW_FOR_SLOTS,
-            must_find_all_until: Time::ZERO,
+            is_holder: false,
             heard_at: env.now(),
             may_be_replaced: false,
             first_slot,
@@ -166,6 +129,11 @@ impl Claimant {
         }
     }
 
+    /// Makes this node junior to every other, because its consensus client has given an open slot to another.
+    pub fn step_down(&mut self, env: &Env) {
+        (self.own.since, self.own.junior, self.junior_rank) = (env.wall_time(), 0, <_>::default());
+    }
+
     /// Begins to ask about a slot, and to claim it if it `is_wanted`. Slots must come in ascending order.
     pub fn begin(&mut self, env: &mut Env, info: Arc<SlotInfo>, is_wanted: bool) {
         let (now, timing) = (env.now(), env.timing());
@@ -175,43 +143,32 @@ impl Claimant {
             // The junior that it had named may be that standby, and must not end for it.
             (self.own.junior, self.junior_rank) = Default::default();
         }
-        let head_start = (now + timing.notice() / HEAD_START_IN).min(env.steady_at(info.start));
         self.is_holder &= is_wanted;
-        let is_claiming = self.is_holder;
-        let asks_again_at = (!is_claiming && !self.own.is_builder).then_some(head_start);
-        if is_claiming {
-            self.own.until = self.own.until.max(info.end());
-        }
-        let right = if is_wanted { Right::Pending } else { Right::Refused };
+        // A builder may sign at once. A node's claim must have been answered by the slot's start.
+        let round_trip = 2 * TRY_GAPS.0;
+        let head_start = match self.is_holder || self.own.is_builder {
+            true => now,
+            false => now + timing.notice() / HEAD_START_IN + round_trip,
+        };
+        let claims_at = head_start.min(env.steady_at(info.start) - round_trip).max(now);
+        let asks_again_at = Some(claims_at - round_trip).filter(|&at| at > now);
         if self.rounds.len() == SLOTS_LIVE_MAX {
             self.rounds.pop_front();
         }
-        let ends_at = env.steady_at(info.deadline()).max(now + timing.slot());
-        let asking = Asking::new(env, now);
-        // A builder signs as soon as it may, so no registrar that it finds later can stop it.
-        let share = if now < self.must_find_all_until { 1.0 } else { NEW_VIEW_SHARE };
-        let is_new = !self.is_holder && now < self.is_new_until;
-        let insists_until = match is_new && self.own.is_builder {
-            true => (now + timing.notice() / INSISTS_IN).min(env.steady_at(info.start)),
-            false => Time::ZERO,
-        };
         self.rounds.push_back(Round {
+            ends_at: env.steady_at(info.deadline()).max(now + timing.slot()),
             info,
             is_wanted,
-            share_needed: is_new.then_some(share),
-            insists_until,
-            is_claiming,
-            right,
+            has_rival: false,
             asks_again_at,
-            ends_at,
-            asking,
+            claims_at: is_wanted.then_some(claims_at),
+            asking: Asking::new(env),
         });
     }
 
-    /// Whether this run may act in `slot`.
-    pub fn right_to(&self, slot: u64) -> Right {
-        let round = self.rounds.iter().find(|round| round.info.slot == slot);
-        round.map_or(Right::Refused, |round| round.right)
+    /// Whether peers have shown a rival's claim of `slot`, which this process has wanted.
+    pub fn has_rival(&self, slot: u64) -> bool {
+        self.rounds.iter().any(|round| round.info.slot == slot && round.has_rival)
     }
 
     /// Whether a senior run has shown that it is following the chain at the same time as this one.
@@ -220,22 +177,17 @@ impl Claimant {
     }
 
     /// Takes a registrar's answer.
-    pub fn receive(&mut self, env: &mut Env, from: Validator, nonce: u32, claims: &[u8]) {
+    pub fn receive(&mut self, env: &Env, from: Validator, nonce: u32, claims: &[u8]) {
         // A late answer to an earlier question can still show a rival.
         for bytes in claims.chunks(Claim::BYTES).take(RUNS_KEPT) {
             Claim::from_bytes(bytes).into_iter().for_each(|rival| self.consider(env, rival));
         }
-        let mut is_registrar = false;
         for Round { asking, .. } in self.rounds.iter_mut().filter(|it| it.asking.nonce == nonce) {
             if asking.asked.contains_key(&from) {
                 asking.answered.insert(from);
-                is_registrar = true;
             } else {
                 asking.spares.insert(from);
             }
-        }
-        if is_registrar {
-            self.advance(env);
         }
     }
 
@@ -248,14 +200,14 @@ impl Claimant {
         let is_authentic = |round: &Round| {
             tag_key(env, &rival, &round.info).is_some_and(|key| rival.is_tagged_by(&key))
         };
-        for round in self.rounds.iter_mut().filter(|round| round.right != Right::Refused) {
-            let goes_first = !round.is_claiming
+        for round in self.rounds.iter_mut().filter(|round| round.is_wanted && !round.has_rival) {
+            let goes_first = round.claims_at.is_some()
                 && rival.slot == round.info.slot
                 && rival.is_senior_to(&own)
                 && !own.is_builder;
             if (goes_first || rival.covers(&round.info)) && is_authentic(round) {
                 cov_mark::hit!(rival_has_claimed_the_slot);
-                (round.right, self.is_holder) = (Right::Refused, false);
+                (round.has_rival, round.claims_at, self.is_holder) = (true, None, false);
             }
         }
         // An older claim may be of a run that has ended, or under a key that has been replaced.
@@ -288,61 +240,33 @@ impl Claimant {
         }
     }
 
-    /// Takes each round whose question has had answers enough to its next step.
-    fn advance(&mut self, env: &mut Env) {
-        for round in &mut self.rounds {
-            let is_open = matches!(round.right, Right::Pending | Right::Unanswered);
-            if !round.is_answered(env) {
-                if is_open && round.asking.tries > TRIES_MAX {
-                    round.right = Right::Unanswered;
-                }
-            } else if let Some(at) = round.asks_again_at.take().filter(|&at| at > env.now()) {
-                round.asking = Asking::new(env, at);
-            } else if is_open && round.is_claiming {
-                (round.right, self.is_holder) = (Right::Granted, true);
-                self.may_be_replaced = false;
-                env.must_tell_everybody |= std::mem::take(&mut self.has_seen_twin);
-            } else if is_open {
-                self.own.until = self.own.until.max(round.info.end());
-                (round.is_claiming, round.right) = (true, Right::Pending);
-                round.asking = Asking::new(env, env.now());
-            }
-        }
-    }
-
-    /// Makes the tries that are due. None counts while the machine `is_deaf` to answers.
-    pub fn tick(&mut self, env: &mut Env, is_deaf: bool) {
-        // A try can end one question, and the next is then due at once.
-        while self.wake_at().is_some_and(|at| at <= env.now()) {
-            self.try_again(env, is_deaf);
-            self.advance(env);
-        }
-    }
-
-    fn try_again(&mut self, env: &mut Env, is_deaf: bool) {
+    /// Makes the claims and the tries that are due.
+    pub fn tick(&mut self, env: &mut Env) {
         let (now, newest) = (env.now(), self.rounds.len().saturating_sub(1));
         for (place, round) in self.rounds.iter_mut().enumerate() {
-            if round.asking.next_try.is_none_or(|at| now < at) {
-                continue;
+            if round.asks_again_at.take_if(|at| *at <= now).is_some() {
+                round.asking = Asking::new(env);
             }
-            let is_needed = round.is_wanted || place == newest;
-            if is_needed && round.asking.unsent.is_empty() {
+            if round.claims_at.take_if(|at| *at <= now).is_some() {
+                self.own.until = self.own.until.max(round.info.end());
+                (self.is_holder, self.may_be_replaced) = (true, false);
+                env.must_tell_everybody |= std::mem::take(&mut self.has_seen_twin);
+                round.asking = Asking::new(env);
+            }
+            if round.asking.next_try.take_if(|at| *at <= now).is_some()
+                && (round.is_wanted || place == newest)
+                && now < round.ends_at
+                && !round.has_majority(env)
+            {
                 round.try_again(env);
             }
-            if is_deaf {
-                (round.asking.tries, round.asking.tries_in_touch) = (0, 0);
-                round.asking.asked.values_mut().for_each(|tries| *tries = 0);
-            }
-            let is_early = round.asking.tries < TRIES_MAX || round.asking.tries_in_touch == 1;
-            let gap = if is_early { TRY_GAPS.0 } else { TRY_GAPS.1 };
-            let goes_on = is_needed && now < round.ends_at && !round.has_majority(env);
-            round.asking.next_try = goes_on.then_some(now + gap);
         }
     }
 
-    /// When the next try is due.
+    /// When it next has something to do.
     pub fn wake_at(&self) -> Option<Time> {
-        Time::earliest(self.rounds.iter().map(|round| round.asking.next_try))
+        let due = |round: &Round| [round.asks_again_at, round.claims_at, round.asking.next_try];
+        Time::earliest(self.rounds.iter().flat_map(due))
     }
 
     /// The next claim to send.
@@ -357,16 +281,16 @@ impl Claimant {
 }
 
 impl Round {
-    /// Queues the question for each registrar that has yet to answer it.
-    fn try_again(&mut self, env: &mut Env) {
-        // Without the slot's network key, a run could be seen by no rival.
-        if self.has_majority(env) || env.shared_secret(self.info.slot, env.me().validator).is_none()
+    /// Queues the question for each registrar that has yet to answer it, and sets the time of the next try.
+    fn try_again(&mut self, env: &Env) {
+        let asking = &mut self.asking;
+        let gap = if asking.tries < TRIES_MAX { TRY_GAPS.0 } else { TRY_GAPS.1 };
+        asking.next_try = Some(env.now() + gap);
+        // Without the slot's network key, a process could be seen by no rival.
+        if !asking.unsent.is_empty()
+            || env.shared_secret(self.info.slot, env.me().validator).is_none()
         {
             return;
-        }
-        let asking = &mut self.asking;
-        if asking.tries == 0 {
-            asking.heard_before = env.hellos_answered;
         }
         if asking.answered.is_empty() {
             asking.leave_with_spares(registrars(env, &self.info));
@@ -380,18 +304,7 @@ impl Round {
                 asking.unsent.push(peer);
             }
         }
-        // All registrars may be hostile, or keep no claims. Any answer to a hello then shows that this
-        // run is not cut off, so each try greets other peers.
-        if asking.tries > 0 && !asking.is_in_touch(env) {
-            let peers = Vec::from_iter(
-                registrars(env, &self.info).take(REGISTRARS * asking.tries as usize),
-            );
-            env.to_greet.extend(
-                peers.chunks(REGISTRARS).cycle().nth(asking.tries as usize - 1).unwrap_or_default(),
-            );
-        }
         asking.tries += 1;
-        asking.tries_in_touch += u32::from(asking.is_in_touch(env));
     }
 
     /// The candidates at which a run with a full view claims.
@@ -403,28 +316,6 @@ impl Round {
     fn has_majority(&self, env: &Env) -> bool {
         let answers = self.first_candidates(env).filter(|it| self.asking.answered.contains(it));
         2 * answers.count() > self.first_candidates(env).count()
-    }
-
-    /// Whether the run may go on. It cannot insist on a majority, because most peers may be hostile.
-    fn is_answered(&self, env: &Env) -> bool {
-        // If only a hello shows that it is in touch, the registrars first get one try's time to answer.
-        let is_in_touch = !self.asking.answered.is_empty() || self.asking.tries_in_touch > 1;
-        let has_waited = self.asking.asked.values().any(|&tries| tries > TRIES_AWAITED)
-            || (self.asking.tries > TRIES_AWAITED && !self.asking.answered.is_empty());
-        let has_many = 2 * self.asking.answered.len() > self.first_candidates(env).count();
-        let may_go_on = env.now() >= self.insists_until && !self.is_astray(env);
-        self.has_majority(env) || (may_go_on && ((has_waited && is_in_touch) || has_many))
-    }
-
-    /// Whether the run is new, and has so far heard only peers at which no other run would claim.
-    fn is_astray(&self, env: &Env) -> bool {
-        let (set, Asking { asked, answered, .. }) = (&self.info.validators, &self.asking);
-        let has_had_its_say =
-            |it| answered.contains(&it) || asked.get(&it).is_some_and(|&n| n > TRIES_AWAITED);
-        self.share_needed.is_some_and(|share| {
-            !self.first_candidates(env).any(has_had_its_say)
-                && (set.stake_of(env.view().peers(set)) as f64) < share * set.total_stake() as f64
-        })
     }
 }
 

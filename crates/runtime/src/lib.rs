@@ -36,7 +36,7 @@ mod workers;
 
 use std::io;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
 use larkspur_protocol::{DiskReply, Input, LogEnd, Machine, Output};
@@ -70,23 +70,7 @@ const STALL: Duration = Duration::from_millis(2);
 pub struct Runtime<M: ?Sized> {
     inbox: Inbox<M>,
     workers: Workers<M>,
-    log: Option<OpenedLog>,
-}
-
-/// Where a verdict log ends, with what the steady clock and the wall clock showed as that was worked out.
-/// The wall clock may be set at any moment after that, and must not thereby shorten a break.
-pub struct OpenedLog {
-    end: LogEnd,
-    steady: Instant,
-    wall: Time,
-}
-
-impl OpenedLog {
-    /// Reads the clocks, and asks for the log's `end` at that very time of the wall clock.
-    pub fn new(end: impl FnOnce(Time) -> LogEnd) -> Self {
-        let (steady, wall) = (steady_now(), system_time());
-        Self { end: end(wall), steady, wall }
-    }
+    log: Option<LogEnd>,
 }
 
 impl<M: Machine + ?Sized + 'static> Runtime<M> {
@@ -104,7 +88,7 @@ impl<M: Machine + ?Sized + 'static> Runtime<M> {
     }
 
     /// A runtime whose machine has these disks, and first of all hears where their `log` ends.
-    pub fn with_log(disks: Disks, log: OpenedLog) -> io::Result<Self> {
+    pub fn with_log(disks: Disks, log: LogEnd) -> io::Result<Self> {
         Ok(Self { log: Some(log), ..Self::with_disks(disks)? })
     }
 
@@ -140,10 +124,7 @@ impl<M: Machine + ?Sized + 'static> Runtime<M> {
         assert!(!larkspur_grid::memo::is_installed(), "a real machine must check all bytes itself");
         let watch = StepWatch::new(|| transport.now());
         let mut turn = Turn { machine, transport, observer, watch, blanks: Blanks::default() };
-        if let Some(OpenedLog { end: mut log, steady, wall }) = self.log.take() {
-            // The wall clock may have been set while the process was starting.
-            let now = system_time();
-            log.clock_set(wall + (steady_now() - steady), now);
+        if let Some(log) = self.log.take() {
             turn.feed(Input::Disk(DiskReply::LogOpened(log)));
         }
         let outcome = self.turn_until(&mut turn, done);

@@ -280,27 +280,3 @@ fn a_flood_that_outruns_the_loop_does_not_hold_up_its_sending() {
     Runtime::new().unwrap().run_until(&mut echo, &mut torrent, &mut (), has_rung).unwrap();
     assert!(torrent.sent_at.into_iter().eq((1..=10).map(|turn| Time(0) + turn * RECEIVE_TIME_MAX)));
 }
-
-#[test]
-fn a_step_back_while_the_process_starts_does_not_shorten_its_break() {
-    struct Age(Duration);
-    impl Observer for Age {
-        fn input(&mut self, now: Time, input: &Input) {
-            if let Input::Disk(DiskReply::LogOpened(log)) = input {
-                self.0 = now.since(log.tenure.unwrap().renewed_at);
-            }
-        }
-    }
-    let tenure = Some(larkspur_protocol::Tenure { first_slot: 0, renewed_at: system_time() });
-    let disks = Disks { verdicts: Box::new(|_| None), custody: Box::new(|_| None) };
-    let log = OpenedLog::new(|_| LogEnd { newest: None, tenure, refuted: None });
-    // Before the runtime is made and after, half a minute passes, and the wall clock is put back by as much.
-    FEIGNED_SUSPENSION.set(Duration::from_secs(30));
-    let runtime = Runtime::with_log(disks, log).unwrap();
-    FEIGNED_SUSPENSION.set(Duration::from_secs(60));
-    let (told, mut age) = (mpsc::channel().0, Age(Duration::ZERO));
-    let mut echo = Echo { outputs: [].into(), alarm: None, counters: Counters::default(), told };
-    let mut udp = Udp::bind(([127, 0, 0, 1], 0).into()).unwrap();
-    runtime.run_until(&mut echo, &mut udp, &mut age, |_| true).unwrap();
-    assert!(age.0 > Duration::from_secs(59));
-}

@@ -1,9 +1,6 @@
 //! The threads that keep syncs and long computations off the packet path.
 
 use std::io;
-use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{self, Receiver, SyncSender, TrySendError};
 use std::time::{Duration, Instant};
 
@@ -68,20 +65,13 @@ impl<M: ?Sized + 'static> Workers<M> {
     /// Queues `request`. If its queue is full, gives the reply that says so, without waiting.
     pub(super) fn ask_disk(&self, request: DiskRequest) -> Option<DiskReply> {
         if let (DiskRequest::BarSlot { slot }, Some(sealer)) = (&request, &self.sealer) {
-            sealer.bar(*slot);
+            sealer.close(*slot);
             return None;
         }
         let [verdicts, custody] = self.disks.as_ref()?;
         let disk = if request.is_for_verdicts() { verdicts } else { custody };
-        // Renewals come twice a second, and would leave no room for a verdict behind a slow request.
-        if is_renewal(&request) && disk.has_renewal.swap(true, Relaxed) {
-            return None;
-        }
         match disk.requests.try_send(request).err()? {
-            TrySendError::Full(request) => {
-                disk.has_renewal.fetch_and(!is_renewal(&request), Relaxed);
-                request.refuse(DiskError::Hung)
-            }
+            TrySendError::Full(request) => request.refuse(DiskError::Hung),
             TrySendError::Disconnected(_) => panic!("a disk's thread has panicked"),
         }
     }
@@ -102,14 +92,8 @@ impl<M: ?Sized + 'static> Workers<M> {
     }
 }
 
-fn is_renewal(request: &DiskRequest) -> bool {
-    matches!(request, DiskRequest::RenewTenure { .. })
-}
-
 struct DiskThread {
     requests: SyncSender<DiskRequest>,
-    /// Whether a renewal is among the requests that wait.
-    has_renewal: Arc<AtomicBool>,
     /// Closes when the thread has ended, and has let go of its disk.
     ended: Receiver<()>,
 }
@@ -118,46 +102,12 @@ impl DiskThread {
     fn spawn<M: ?Sized + 'static>(name: &str, disk: Disk, to: Handle<M>) -> io::Result<Self> {
         let ((requests, asked), (running, ended)) =
             (mpsc::sync_channel(DISK_QUEUE_MAX), mpsc::channel());
-        let has_renewal = Arc::new(AtomicBool::new(false));
-        let waits = has_renewal.clone();
         tasks::spawn_thread(name, move || {
-            let taken = |request: &DiskRequest| _ = waits.fetch_and(!is_renewal(request), Relaxed);
-            for reply in
-                asked.into_iter().inspect(taken).inspect(heap::trim_now_and_then).filter_map(disk)
-            {
+            for reply in asked.into_iter().inspect(heap::trim_now_and_then).filter_map(disk) {
                 _ = to.input(Input::Disk(reply));
             }
             drop(running);
         })?;
-        Ok(Self { requests, has_renewal, ended })
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use larkspur_protocol::Machine;
-
-    use super::super::handle::Inbox;
-    use super::*;
-
-    #[test]
-    fn renewals_do_not_fill_the_queue_of_a_disk_that_has_stalled() {
-        let ((go_on, stall), (note, noted)) = (mpsc::channel::<()>(), mpsc::channel());
-        let verdicts = Box::new(move |request| {
-            _ = stall.recv();
-            note.send(is_renewal(&request)).ok().and(None)
-        });
-        let inbox = Inbox::<dyn Machine>::new().unwrap();
-        let mut workers = Workers::new(inbox.handle());
-        workers.attach(Disks { verdicts, custody: Box::new(|_| None) }).unwrap();
-        let renew =
-            || _ = workers.ask_disk(DiskRequest::RenewTenure { first_slot: 0, at: Time::ZERO });
-        workers.ask_disk(DiskRequest::PrepareVerdict);
-        (0..2 * DISK_QUEUE_MAX).for_each(|_| renew());
-        workers.ask_disk(DiskRequest::PrepareVerdict);
-        drop(go_on);
-        assert!(noted.iter().take(3).eq([false, true, false]));
-        renew();
-        assert_eq!(noted.recv(), Ok(true));
+        Ok(Self { requests, ended })
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! | Module | What it is |
 //! |---|---|
-//! | [`larkspur`], [`escrow`], [`block_data`] | the client of Larkspur's chain interface, and the part to copy |
+//! | [`larkspur`], [`fence`], [`escrow`], [`block_data`] | the client of Larkspur's chain interface, and the part to copy |
 //! | [`block`], [`chain`], [`committee`], [`slashing`], [`timing`] | the blocks, and the rules on which all members agree |
 //! | [`author`] | one validator's votes, blocks and opinions |
 //! | [`engine`] | Malachite, and this chain's types in its terms |
@@ -15,6 +15,7 @@ mod chain;
 mod committee;
 mod engine;
 mod escrow;
+mod fence;
 mod larkspur;
 mod replica;
 mod slashing;
@@ -35,6 +36,7 @@ use tokio::sync::mpsc;
 use crate::block_data::BlockData;
 use crate::chain::Chain;
 use crate::engine::{Engine, Signer};
+use crate::fence::Fence;
 use crate::larkspur::Node;
 use crate::replica::{History, Replica};
 use crate::store::Store;
@@ -59,7 +61,7 @@ struct Arguments {
     /// The node's `chain.jwt_secret_file`
     #[arg(long, value_name = "FILE")]
     jwt_secret: PathBuf,
-    /// The folder for the blocks and the engine's log
+    /// The folder for the blocks, the engine's log and the fence
     #[arg(long, value_name = "DIR")]
     data: PathBuf,
     /// Where other members of the chain reach this one
@@ -87,7 +89,8 @@ async fn main() -> Result<()> {
     let chain = Chain::new(serde_json::from_slice(&genesis)?)?;
     let signer = Signer { chain: chain.id(), key: SigningKey::from_bytes(&Hex::read(&it.key)?.0) };
     let me = Number(it.validator);
-    let node = Node::new(&it.node, Hex::read(&it.jwt_secret)?, me, signer.clone())?;
+    let node =
+        Node::new(&it.node, Hex::read(&it.jwt_secret)?, me, signer.clone(), Fence::new(&it.data))?;
 
     let (store, records) = Store::open(&it.data).wrap_err("cannot open the blocks")?;
     let (history, ballots) = History::replay(chain, store.clone(), records)?;

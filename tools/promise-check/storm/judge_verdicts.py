@@ -262,9 +262,10 @@ def v11(e: Evidence) -> Cases:
                     yield case(False, "voted on a failing disk", vote)
 
 
-@promise("V13", "a node decides no slot before its start, nor one that it was joined with unless it has its log")
+@promise("V13", "a node decides no slot before its start, nor another process's unless it has that one's log")
 def v13(e: Evidence) -> Cases:
-    joins = {it["life"]: it["last"] for it in e["told"] if it.get("is_first") and it["status"] == 204}
+    firsts = [told for told in e["told"] if told.get("is_first") and told["status"] == 204]
+    joins = {told["life"]: told.get("last_given", told["last"]) for told in firsts}
     for it in e["verdict"]:
         if it["how"] == "event" and it["life"] in joins:
             start = e.all_slots[it["slot"]]["start"]

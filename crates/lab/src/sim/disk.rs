@@ -65,9 +65,9 @@ impl Disk {
         self.flush(now) + self.syncs(self.folder.take_syncs())
     }
 
-    /// Where the verdict log ends, which has just been opened at `now` by the node's own clock.
-    pub(super) fn log_end(&self, now: Time) -> Option<LogEnd> {
-        self.store.as_ref().map(|store| store.verdicts.end(now))
+    /// What earlier processes have left in the verdict log, whose ID is `fresh` unless it is provably theirs.
+    pub(super) fn log_end(&self, fresh: u64) -> Option<LogEnd> {
+        self.store.as_ref().map(|store| store.verdicts.end(fresh))
     }
 
     pub(super) fn submit(&mut self, now: Duration, request: DiskRequest) {
@@ -153,9 +153,8 @@ impl Disk {
         VerdictLog::inspect(&self.folder).unwrap_or_default()
     }
 
-    /// Tells the folder the time, and whether it is full.
+    /// Tells the folder whether it is full.
     fn check_room(&self, now: Duration) {
-        self.folder.set_uptime(now);
         self.folder.set_fault((now < self.full_until).then_some(Fault::Full));
     }
 

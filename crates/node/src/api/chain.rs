@@ -8,7 +8,8 @@
 use std::sync::Arc;
 
 use axum::body::Bytes;
-use axum::extract::{DefaultBodyLimit, Request, State};
+use axum::extract::rejection::QueryRejection;
+use axum::extract::{DefaultBodyLimit, Query, Request, State};
 use axum::http::{StatusCode, header};
 use axum::middleware::{self, Next};
 use axum::response::Response;
@@ -19,10 +20,11 @@ use larkspur_http::Party;
 use larkspur_http::http::{Caller, Problem, parse_json};
 use larkspur_protocol::readiness::Abstention;
 use larkspur_runtime::system_time;
-use larkspur_text::json::{Decimal, Hex, SlotJson, ValidatorSetJson};
+use larkspur_text::json::{Decimal, SlotJson, ValidatorSetJson};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
+use super::fence::{Given, Life, UNFENCED};
 use super::session::{ChainApi, Session, checked_sets, must_join};
 use super::{blobs, confirmations, decisions, evidence, jwt, notices, terms};
 
@@ -89,27 +91,47 @@ async fn status(State(session): State<Arc<Session>>) -> Json<Value> {
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Join {
-    life: Hex<16>,
+    life: Life,
     validator_sets: Vec<ValidatorSetJson>,
     slots: Vec<SlotJson>,
+    given: Option<Vec<Given>>,
 }
 
 async fn join(State(session): State<Arc<Session>>, body: Bytes) -> Result<StatusCode, Problem> {
-    let Join { life, validator_sets, slots } = parse_json(&body)?;
+    let Join { life, validator_sets, slots, given } = parse_json(&body)?;
+    // A gateway that is no validator decides and signs nothing.
+    let given = given.or(session.api.me.is_none().then(Vec::new));
+    let given = given.ok_or_else(|| Problem::bad_request(UNFENCED))?;
     let validator_sets = checked_sets(validator_sets)?;
     if life != session.life {
         return Err(must_join("the node has restarted since it gave that life"));
     }
-    session.tell(validator_sets, slots, true)
+    session.tell(validator_sets, slots, &given, true)
 }
 
 async fn name_validators(
     State(session): State<Arc<Session>>,
     body: Bytes,
 ) -> Result<StatusCode, Problem> {
-    session.tell(checked_sets(vec![parse_json(&body)?])?, Vec::new(), false)
+    session.tell(checked_sets(vec![parse_json(&body)?])?, Vec::new(), &[], false)
 }
 
-async fn announce(State(session): State<Arc<Session>>, body: Bytes) -> Result<StatusCode, Problem> {
-    session.tell(Vec::new(), vec![parse_json(&body)?], false)
+/// The query of an announcement.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Recipient {
+    /// The process that the slot has been given to.
+    life: Option<Life>,
+}
+
+async fn announce(
+    State(session): State<Arc<Session>>,
+    query: Result<Query<Recipient>, QueryRejection>,
+    body: Bytes,
+) -> Result<StatusCode, Problem> {
+    let Query(Recipient { life }) = query.map_err(Problem::bad_request)?;
+    let slot: SlotJson = parse_json(&body)?;
+    let given =
+        Vec::from_iter(life.map(|life| Given { slot: Decimal(slot.slot()), life: Some(life) }));
+    session.tell(Vec::new(), vec![slot], &given, false)
 }

@@ -20,6 +20,7 @@ mod confirmations;
 mod decisions;
 mod durable_puts;
 mod evidence;
+mod fence;
 mod history;
 pub mod jwt;
 mod lenient;

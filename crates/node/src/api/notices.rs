@@ -40,6 +40,8 @@ pub(super) fn routes(state: NodeState) -> Router {
         .with_state(state)
 }
 
+/// Gives the log's record of a slot. It says `available` only until the deadline, since after that nothing but a
+/// vote shows that the record was durable in time.
 async fn verdict(
     State(state): State<NodeState>,
     slot: Result<Path<u64>, PathRejection>,
@@ -53,12 +55,14 @@ async fn verdict(
         Untellable::InDoubt | Untellable::Unproven(Unproven::Unjudged(_)) => {
             Problem::new(StatusCode::SERVICE_UNAVAILABLE, why)
         }
-        Untellable::Interrupted
-        | Untellable::OtherChain(_)
-        | Untellable::Unproven(Unproven::Adopted(_)) => Problem::new(StatusCode::CONFLICT, why),
+        Untellable::OtherChain(_) | Untellable::Unproven(Unproven::Adopted(_)) => {
+            Problem::new(StatusCode::CONFLICT, why)
+        }
     })?;
     let no_record = Problem::new(StatusCode::NOT_FOUND, "no record, which is not \"unavailable\"");
-    let mut answer = verdict_json(&verdict.ok_or(no_record)?);
+    let verdict = verdict.ok_or(no_record)?;
+    let mut answer =
+        if is_open(&state, slot) { live_json(&verdict) } else { record_json(&verdict) };
     answer["vote"] = vote.as_ref().map(vote_json).into();
     Ok(Json(answer))
 }
@@ -106,7 +110,7 @@ async fn events(
     let timely = notices.filter(move |notice| std::future::ready(!is_too_late(&state, notice)));
     let events = timely.filter_map(move |notice| {
         let (topic, data) = match notice {
-            Notice::Verdict(verdict) => ("verdict", verdict_json(&verdict)),
+            Notice::Verdict(verdict) => ("verdict", live_json(&verdict)),
             Notice::Vote(vote) => ("vote", vote_json(&vote)),
             Notice::VoteDue(slot, voter, header) => {
                 let (slot, voter) = (Decimal(slot), Decimal(voter.0));
@@ -127,17 +131,22 @@ async fn events(
     Ok((UNBUFFERED, Sse::new(events).keep_alive(KeepAlive::default())))
 }
 
-/// Whether `notice` is an "available" or a vote whose deadline has passed. A client acts on those as
+/// Whether `notice` is a verdict or a vote whose deadline has passed. A client acts on those as
 /// it gets them, so the clock is read at the last moment, whether the disk or the stream was slow.
 fn is_too_late(state: &NodeState, notice: &Notice) -> bool {
     let slot = match notice {
-        Notice::Verdict(verdict) if verdict.is_available() => verdict.slot,
+        Notice::Verdict(verdict) => verdict.slot,
         Notice::Vote(vote) => vote.slot,
         Notice::VoteDue(slot, ..) => *slot,
         _ => return false,
     };
+    !is_open(state, slot)
+}
+
+/// Whether `slot` has been announced, and its deadline has not passed.
+fn is_open(state: &NodeState, slot: u64) -> bool {
     state.read(|snapshot| {
-        snapshot.schedule.slots.get(&slot).is_none_or(|info| system_time() > info.deadline())
+        snapshot.schedule.slots.get(&slot).is_some_and(|info| system_time() <= info.deadline())
     })
 }
 
@@ -148,12 +157,20 @@ fn topics(query: &[(String, String)]) -> Result<Vec<&'static str>, Problem> {
     topics.filter(|topics| !topics.is_empty()).ok_or_else(unknown)
 }
 
-fn verdict_json(verdict: &Verdict) -> Value {
+/// A verdict that is given out by its deadline.
+fn live_json(verdict: &Verdict) -> Value {
+    let mut json = record_json(verdict);
+    json["available"] = verdict.is_available().into();
+    json
+}
+
+/// What the log has, which never changes and does not claim to have been on time.
+fn record_json(verdict: &Verdict) -> Value {
     let Heard { polled, answered, noes, noes_allowed } = verdict.heard;
     let missing = verdict.missing.iter().map(|it| [Decimal(it.row.0), Decimal(it.column.0)]);
     json!({
         "slot": Decimal(verdict.slot),
-        "available": verdict.is_available(),
+        "recorded": if verdict.is_available() { "available" } else { "unavailable" },
         "ground": verdict.ground().map(Ground::name),
         "header": verdict.header.map(|header| Hex(header.0)),
         "signed_header": verdict.signed_header.as_deref().map(Header::to_bytes).map(Hex),

@@ -13,10 +13,12 @@ use larkspur_protocol::{Input, Registry};
 use larkspur_runtime::{InputSender, system_time};
 use larkspur_signers::Desk;
 use larkspur_store::Folder;
-use larkspur_text::json::{Hex, SlotJson, ValidatorSetJson};
+use larkspur_text::json::{SlotJson, ValidatorSetJson};
 use larkspur_wire::{
     Contradiction, Identity, Network, SLOT_NUMBER_MAX, SlotInfo, Timing, ValidatorSet,
 };
+
+use super::fence::{Fence, Given, Life};
 
 /// How many announcements are remembered beyond those of the custody period.
 const SLOTS_SPARE: usize = 20;
@@ -41,12 +43,14 @@ pub(crate) struct ChainApi {
     pub desk: Arc<Desk>,
     /// Where a node keeps evidence.
     pub folder: Option<Arc<dyn Folder>>,
+    /// The ID of a node's verdict log.
+    pub log_id: Option<u64>,
 }
 
 /// One life of the node, as its consensus client knows it.
 pub(super) struct Session {
     pub api: ChainApi,
-    pub life: Hex<16>,
+    pub life: Life,
     /// What the chain has said, which is `None` until the join. The lock also keeps inputs in order
     /// on their way to the machine.
     told: Mutex<Option<Announcements>>,
@@ -60,7 +64,7 @@ pub(super) fn must_join(why: &str) -> Problem {
 impl Session {
     /// A new life, in which nothing has been told.
     pub fn new(api: ChainApi) -> Self {
-        Self { api, life: Hex(rand::random()), told: Mutex::default() }
+        Self { life: Life::new(api.log_id), api, told: Mutex::default() }
     }
 
     /// The latest slot that has been announced, if any. It is `None` altogether before the join.
@@ -77,11 +81,12 @@ impl Session {
             .is_some_and(|(told, me)| told.registry.is_validator(me.validator))
     }
 
-    /// Takes all of `sets` and `slots`, or nothing.
+    /// Takes all of `sets` and `slots`, or nothing. `given` says which processes have been given slots.
     pub fn tell(
         &self,
         sets: Vec<Arc<ValidatorSet>>,
         slots: Vec<SlotJson>,
+        given: &[Given],
         joining: bool,
     ) -> Result<StatusCode, Problem> {
         let mut told = self.told.lock().unwrap_or_else(PoisonError::into_inner);
@@ -96,7 +101,8 @@ impl Session {
         let slots = slots.into_iter().filter(|text| !before.registry.has_forgotten(text.slot()));
         let slots = slots.map(|text| self.complete(text, &before.registry));
         let slots = slots.collect::<Result<_, _>>()?;
-        let (after, new) = before.with(slots).map_err(refuse)?;
+        let (mut after, new) = before.with(slots).map_err(refuse)?;
+        after.fence.add(self.life, given);
         let skipped = self.api.state.read(|snapshot| {
             let skipping = |it: &Arc<SlotInfo>| {
                 Some((it.slot, snapshot.decisions.settling(it.slot)?.info.slot))
@@ -108,10 +114,9 @@ impl Session {
         }
         // A set goes first, since it cannot be added once a slot that it covers has been.
         let named = sets.into_iter().map(Input::Validators).try_for_each(&*self.api.send_input);
-        let delivered = match told.replace(after) {
-            None => (self.api.send_input)(Input::Joined(new)),
-            Some(_) => new.into_iter().map(Input::Slot).try_for_each(&*self.api.send_input),
-        };
+        let inputs = after.fence.inputs(new, told.is_none());
+        *told = Some(after);
+        let delivered = inputs.into_iter().try_for_each(&*self.api.send_input);
         named
             .and(delivered)
             .map_err(|stopped| Problem::new(StatusCode::SERVICE_UNAVAILABLE, stopped))?;
@@ -137,7 +142,7 @@ impl Session {
     }
 
     /// Runs `decide`, and if that succeeds takes the slot of `info` as announced. A decision stands in
-    /// for its announcement, and binds the chain just as that does.
+    /// for its announcement, and binds the chain just as that does, but gives the slot to nobody.
     pub fn decide(
         &self,
         info: &Arc<SlotInfo>,
@@ -145,10 +150,11 @@ impl Session {
     ) -> Result<(), Problem> {
         let mut told = self.told.lock().unwrap_or_else(PoisonError::into_inner);
         let before = told.clone().ok_or_else(|| must_join("the node has not joined"))?;
-        let (after, new) = before.with(vec![info.clone()]).map_err(refuse)?;
+        let (mut after, new) = before.with(vec![info.clone()]).map_err(refuse)?;
         decide()?;
+        let inputs = after.fence.inputs(new, false);
         *told = Some(after);
-        let delivered = new.into_iter().map(Input::Slot).try_for_each(&*self.api.send_input);
+        let delivered = inputs.into_iter().try_for_each(&*self.api.send_input);
         delivered.map_err(|stopped| Problem::new(StatusCode::SERVICE_UNAVAILABLE, stopped))
     }
 
@@ -235,12 +241,14 @@ enum Conflict {
 struct Announcements {
     slots: BTreeMap<u64, Arc<SlotInfo>>,
     registry: Registry,
+    fence: Fence,
     timing: Timing,
 }
 
 impl Announcements {
     fn new(me: impl Into<Option<Identity>>, timing: Timing) -> Self {
-        Self { timing, slots: BTreeMap::new(), registry: Registry::new(me, timing) }
+        let (slots, fence) = Default::default();
+        Self { timing, slots, registry: Registry::new(me, timing), fence }
     }
 
     fn with_sets(mut self, sets: &[Arc<ValidatorSet>]) -> Result<Self, Conflict> {

@@ -39,9 +39,11 @@ pub(super) async fn supply_history(ledger: Arc<Ledger>, history: History) {
 
 /// The client of a chain.
 pub trait ChainFeed {
-    /// Starts to pass on, from other threads, the chain's slots and its decisions.
+    /// Starts to pass on, from other threads, the chain's slots and its decisions. A `node` names its
+    /// validator and the ID of its verdict log, and is told which slots are its own.
     fn subscribe(
         &self,
+        node: Option<(Validator, u64)>,
         slots: InputSender,
         decisions: Box<dyn Fn(Arc<Decision>) + Send>,
     ) -> io::Result<()>;

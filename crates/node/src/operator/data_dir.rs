@@ -122,7 +122,7 @@ pub(super) fn claim_for_node(
 }
 
 fn newest_verdict(folder: &RealFolder) -> Result<Option<u64>, DiskError> {
-    Ok(VerdictLog::inspect(folder)?.last().map(|it| it.slot))
+    Ok(VerdictLog::inspect(folder)?.iter().map(|verdict| verdict.slot).max())
 }
 
 /// Opens and locks `data_dir`, unless it is marked as another's. Gives the mark if it has none.

@@ -1,8 +1,8 @@
 //! Which slots a builder's process publishes in, and with what blob.
 //!
 //! Invariant: of all the runs and processes that have a builder's key, one at most signs in a slot.
-//! Runs are told apart by their disk and by the chain, and processes by the address in the announcement.
-//! Where those fail, as with a lost folder or a shared address, the claim of the slot at the validators decides.
+//! The consensus client gives each slot to one process, and the announcement names its address. A process also
+//! notes its slots on its disk, and leaves alone any that the validators show a rival to have claimed.
 
 use std::net::{SocketAddr, UdpSocket};
 use std::sync::Arc;
@@ -10,9 +10,9 @@ use std::time::Duration;
 
 use larkspur_builder::{OfferServer, OwnBlobs};
 use larkspur_chain_view::state::NodeState;
-use larkspur_protocol::{Builder, DiskError, Endpoint, Input, Right};
+use larkspur_protocol::{Builder, DiskError, Endpoint, Input};
 use larkspur_runtime::{Handle, InputSender, slot_start, system_time};
-use larkspur_wire::{Addresses, SlotInfo, Validator};
+use larkspur_wire::{Addresses, Validator};
 use tokio::task::{block_in_place, spawn_blocking};
 use tokio::time::{sleep, timeout};
 
@@ -21,9 +21,6 @@ use crate::disk_watch::HUNG_AFTER;
 
 /// How long a builder waits after its disk has failed.
 const SAVE_AGAIN_AFTER: Duration = Duration::from_secs(1);
-
-/// How often it looks whether its claim has been answered.
-const LOOK_EVERY: Duration = Duration::from_millis(10);
 
 /// What a builder publishes from.
 pub(super) struct Publishing {
@@ -85,6 +82,10 @@ pub(super) async fn publish(
         if stands_by {
             continue;
         }
+        if state.read(|snapshot| snapshot.not_given.contains(&slot)) {
+            tracing::warn!(slot, "no blob, since the slot has not been given to this process");
+            continue;
+        }
         if !taken.add(&info) {
             tracing::warn!(slot = info.slot, "no blob, since an earlier run may have signed one");
             state.update(|snapshot| snapshot.taken_earlier = Some(info.slot));
@@ -93,14 +94,14 @@ pub(super) async fn publish(
         let start = slot_start(info.start, info.timing.notice(), system_time);
         _ = send_input(Input::Claim(info.clone()));
         save(&taken, &state).await;
-        if !has_right(&machine, &info, &state).await {
+        if has_rival(&machine, slot, &state) {
             continue;
         }
         own_blobs.open(slot);
         start.await;
         let given = own_blobs.close(first);
         // A slot that is announced after its deadline would only use up the payloads that wait.
-        if system_time() < info.deadline() && has_right(&machine, &info, &state).await {
+        if system_time() < info.deadline() && !has_rival(&machine, slot, &state) {
             let bundle = || offers.next_blob(info.start, Vec::new()).into();
             let input = match given {
                 Some((bytes, grid)) => Input::CommittedBlob { bytes, grid },
@@ -113,31 +114,14 @@ pub(super) async fn publish(
     }
 }
 
-/// Waits until it is known whether this process may sign in the slot of `info`, which it has claimed.
-async fn has_right(
-    machine: &Handle<Endpoint<Builder>>,
-    info: &SlotInfo,
-    state: &NodeState,
-) -> bool {
-    let slot = info.slot;
-    loop {
-        match block_in_place(|| machine.ask(move |builder, _| builder.role().right_to(slot))) {
-            Ok(Right::Granted) => return true,
-            Ok(Right::Pending | Right::Unanswered) if system_time() < info.deadline() => {
-                sleep(LOOK_EVERY).await;
-                continue;
-            }
-            Ok(Right::Pending | Right::Unanswered) => {
-                tracing::warn!(slot, "no blob, since no validator answers this process");
-            }
-            Ok(Right::Refused) => {
-                tracing::warn!(slot, "no blob, since another run has claimed the slot");
-                state.update(|snapshot| snapshot.taken_earlier = Some(slot));
-            }
-            Err(_) => {}
-        }
-        return false;
+/// Whether the validators have by now shown that another process has claimed `slot`.
+fn has_rival(machine: &Handle<Endpoint<Builder>>, slot: u64, state: &NodeState) -> bool {
+    let answer = block_in_place(|| machine.ask(move |builder, _| builder.role().has_rival(slot)));
+    if matches!(answer, Ok(true)) {
+        tracing::warn!(slot, "no blob, since another run has claimed the slot");
+        state.update(|snapshot| snapshot.taken_earlier = Some(slot));
     }
+    answer.unwrap_or(true)
 }
 
 /// Saves what a builder has `taken` on, however long its disk fails. That shows in its health.

@@ -25,9 +25,9 @@ pub(super) async fn give_way(
         sleep(ASK_EVERY).await;
     }
     // The announced slots are the twin's. A supervisor may restart this process at once, and that
-    // run would otherwise go on with the tenure and claim them.
+    // run would otherwise take them over and claim them.
     if let Some(slot) = state.read(|snapshot| snapshot.schedule.slots.keys().next_back().copied()) {
-        sealer.bar(slot);
+        sealer.close(slot);
     }
     let advice = "run one process for a validator, and to move a node stop the old one first";
     InvalidSetting::new("key_file", format!("another node has this key; {advice}"))

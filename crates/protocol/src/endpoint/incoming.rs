@@ -107,7 +107,6 @@ impl<R: Role> Endpoint<R> {
         message: Message,
     ) -> Result<(), Dropped> {
         if let Message::Hello(hello) = &message {
-            self.env.hellos_answered += u64::from(hello.echo != Cookie::default());
             return self.receive_hello(from, hello);
         }
         if let Message::Claim { slot, nonce, claim } = &message {

@@ -28,7 +28,7 @@ use strum::{EnumCount, VariantArray};
 pub(crate) use self::clock::SteadyClock;
 pub use self::disk::{
     BlobLabel, Custody, DiskError, DiskReply, DiskRequest, DueVerdict, Lack, LanePiece, LogEnd,
-    Past, Tenure,
+    Past,
 };
 pub use self::event::{Backlog, Counters, Dropped, Event, EventKind, Publication};
 pub use self::screen::Screen;
@@ -65,11 +65,19 @@ pub trait Machine: Send {
 pub enum Input {
     /// The chain's first, fresh answer after a start: the slots of the last hour whose randomness
     /// is already out, oldest first. A node may have voted on these in an earlier run, so it
-    /// decides none of them, and it decides nothing at all before this input.
+    /// decides only those that are [given](Input::Given) to it, and nothing at all before this input.
     Joined(Vec<Arc<SlotInfo>>),
     /// The chain has named a validator set ahead of its first slot, so that its new members can
     /// find their peers in good time. Each slot also brings its own set with it.
     Validators(Arc<ValidatorSet>),
+    /// Whom the consensus client has given a slot, which goes ahead of the join or the announcement that has it.
+    /// Without this a join's slots are another process's, and an announced slot is this one's.
+    Given {
+        /// The slot.
+        slot: u64,
+        /// Whether that is this process, or an earlier one with the same [log](LogEnd::id).
+        is_ours: bool,
+    },
     /// The chain has announced a slot. Announcements may be late, and in any order.
     Slot(Arc<SlotInfo>),
     /// The chain has made its final decision on a slot. This may come before the announcement.
@@ -113,9 +121,6 @@ pub enum Input {
     /// may then have been lost or stamped wrongly, and a jump may make up for a clock that had stood
     /// still. No time counts as having passed since the last reading, so [`Input::ClockSet`] goes first.
     ClockStepped,
-    /// It is now this time at least, by the clock of every host that the operator has named and that has
-    /// answered. It can only make a node whose tenure is new sit out more slots.
-    OthersTime(Time),
     /// Discovery has heard of a peer. It joins the view once it has proven its address.
     Peer(Contact),
     /// Where peers can now reach this machine. It must come from the operator, the network
@@ -125,7 +130,7 @@ pub enum Input {
     Disk(DiskReply),
     /// A [`Job`] has finished.
     Computed(Computed),
-    /// For a builder: claim this slot at its peers. It must sign nothing until it has the [right](crate::Builder::right_to).
+    /// For a builder: claim this slot at its peers. It signs nothing in it once they have shown it [a rival](crate::Builder::has_rival).
     Claim(Arc<SlotInfo>),
     /// For a builder: the blob to publish now.
     Blob {

@@ -7,10 +7,9 @@
 //! | [`Abstention`] | What the node records |
 //! |---|---|
 //! | `UnknownVersion` | Nothing. It takes no part in the slot at all. |
-//! | `Restarted` | Nothing, since an earlier run may have recorded a verdict. |
-//! | `Rival` | Nothing, since another run of its validator has claimed the slot. |
-//! | `Unanswered` | Nothing until it hears from a peer, since another run may be deciding the slot. |
-//! | `LogAhead` | Nothing, since its log takes no verdict on a slot before its newest. |
+//! | `NotGiven` | Nothing, since the consensus client has not given it the slot. |
+//! | `Closed` | Nothing, since an earlier process has closed the slot, or the announcement came too late. |
+//! | `Rival` | Nothing, since another process of its validator has claimed the slot. |
 //! | `ThinView` | A verdict by the deadline, as always. If it has to give up, the reason is [`Reason::ThinView`]. |
 //!
 //! A thin view does not excuse a node from its verdict, because peers can cause one and keep it up.
@@ -37,20 +36,15 @@ pub enum Abstention {
     /// The slot has this version of the protocol, which the node does not implement.
     #[error("it has version {0} of the protocol, and this program must be upgraded")]
     UnknownVersion(u8),
-    /// An earlier run of the node may have decided the slot.
-    #[error("the slot came too soon after this run of the node joined, or after a later slot")]
-    Restarted,
-    /// Peers have shown the claim of another run of this validator.
-    #[error("another run of this validator has claimed the slot")]
+    /// The consensus client has given the slot to no process, or to one that may have had another log.
+    #[error("the consensus client has not given the slot to this process")]
+    NotGiven,
+    /// An earlier process on this log has closed the slot, or its announcement came too late.
+    #[error("an earlier process has closed the slot, or it was announced too late")]
+    Closed,
+    /// Peers have shown the claim of another process of this validator.
+    #[error("another process of this validator has claimed the slot")]
     Rival,
-    /// The node has heard from no peer since it claimed the slot.
-    #[error("no peer answers, so another run of this validator cannot be ruled out")]
-    Unanswered,
-    /// The log has a verdict on this later slot, and only moves forwards.
-    #[error(
-        "the log has a verdict on slot {0}; if that was a mistake, see docs/troubleshooting.md"
-    )]
-    LogAhead(u64),
     /// The node knows too few peers for any ground, so to it a healthy slot may
     /// look no different from a withheld blob.
     #[error("too few of the validators are in the view: {known} of {validators}")]
@@ -116,7 +110,7 @@ pub struct Readiness {
     pub slot: u64,
     /// Whether the node is one of the slot's validators. If not, it has nothing to decide.
     pub is_validator: bool,
-    /// Whether the restart guard lets this run of the node decide the slot.
+    /// Whether the fence lets this process decide the slot.
     admission: Result<(), Abstention>,
     version: u8,
     validators: u32,
@@ -164,7 +158,7 @@ impl Readiness {
         }
     }
 
-    /// Takes note of what the restart guard now says of the slot.
+    /// Takes note of a later word on whether it may decide the slot.
     pub(super) fn set_admission(&mut self, admission: Result<(), Abstention>) {
         self.admission = admission;
     }
@@ -174,13 +168,13 @@ impl Readiness {
         let refusal = self.admission.err().filter(|_| self.is_validator);
         if self.version != VERSION {
             Some(Abstention::UnknownVersion(self.version))
-        } else if refusal.is_some_and(|why| why != Abstention::Unanswered) {
+        } else if refusal.is_some() {
             refusal
         } else if self.grounds().iter().next().is_none() {
             let known = self.known + u32::from(self.is_validator);
             Some(Abstention::ThinView { known, validators: self.validators })
         } else {
-            refusal
+            None
         }
     }
 

@@ -1,6 +1,6 @@
 //! A wall clock is set. That moves the slots, and no duration.
 
-use larkspur_protocol::{Builder, DiskReply, Endpoint, Input, LogEnd, Node, Tenure};
+use larkspur_protocol::{Builder, Endpoint, Input};
 use larkspur_wire::{DEADLINE, Ground, Message, Poll, Purpose, Question, Reason, SLOT};
 
 use crate::support::{Population, Sent, TestNet, Who, blob, ms};
@@ -134,31 +134,4 @@ fn a_clock_that_is_set_over_and_over_costs_a_member_no_vote() {
         net.finish();
         assert_eq!(net.hosts[voter].votes.len(), 1, "by {ahead_ms} ms");
     }
-}
-
-/// Whether a member decides the open slot, whose tenure was renewed so long before it opened its log,
-/// and whose clock goes from the first of `ahead_ms` to the second before it joins.
-fn goes_on_with_its_tenure(age_ms: u64, ahead_ms: [i64; 2]) -> bool {
-    let mut net = TestNet::new(Population::new(NODES));
-    let (voter, info) = (net.population.committee(0)[0], net.population.chain.slot(0));
-    net.run_until(info.start);
-    let node = Endpoint::new(net.population.setup(voter, |_| true), Node::new(<_>::default()));
-    net.hosts[voter].machine = Some(Box::new(node));
-    net.set_clock(voter, ahead_ms[0]);
-    let renewed_at = net.hosts[voter].clock(net.now) - ms(age_ms);
-    let log =
-        LogEnd { newest: None, tenure: Some(Tenure { first_slot: 0, renewed_at }), refuted: None };
-    net.give(voter, Input::Disk(DiskReply::LogOpened(log)));
-    net.set_clock(voter, ahead_ms[1]);
-    net.give(voter, Input::Joined(vec![info]));
-    net.finish();
-    reason(&net, voter).is_some()
-}
-
-#[test]
-fn no_step_before_the_join_makes_a_break_seem_shorter() {
-    assert!(goes_on_with_its_tenure(1000, [0, 0]), "the control");
-    assert!(goes_on_with_its_tenure(1000, [3000, 0]), "a short break stays short");
-    assert!(!goes_on_with_its_tenure(10_000, [3000, 0]), "a clock that is put back");
-    assert!(!goes_on_with_its_tenure(1000, [-9000, 0]), "a pause that is made up for");
 }

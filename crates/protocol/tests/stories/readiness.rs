@@ -62,7 +62,7 @@ fn a_restarted_node_is_not_ready_until_the_slot_that_it_may_not_decide_is_over()
 
     node.handle(joined_at, Input::Joined(vec![first.clone()]));
     for now in [joined_at, first.start, first.deadline() - ms(1)] {
-        assert_eq!(abstention(&node, now), (0, Some(Abstention::Restarted)));
+        assert_eq!(abstention(&node, now), (0, Some(Abstention::NotGiven)));
     }
     assert_eq!(abstention(&node, first.deadline()), (1, None));
     // A slot that is announced twice is still decided.

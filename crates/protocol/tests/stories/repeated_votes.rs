@@ -1,7 +1,7 @@
 //! A member is killed between the sync of its verdict and its vote. The next run signs what the log has.
 
-use larkspur_protocol::{DiskReply, Endpoint, Input, LogEnd, Node, Tenure};
-use larkspur_wire::{Reason, Time};
+use larkspur_protocol::{DiskReply, Endpoint, Input, LogEnd, Node};
+use larkspur_wire::Reason;
 
 use crate::support::{TestNet, blob, ms};
 
@@ -24,15 +24,12 @@ fn killed_after_its_sync() -> (TestNet, usize) {
 }
 
 /// Starts `who` on a log that ends at slot 0, and joins it. A client that `lags` names the slot afterwards.
-fn come_back(net: &mut TestNet, who: usize, renewed_at: Option<Time>, lags: bool) {
+fn come_back(net: &mut TestNet, who: usize, is_same_log: bool, lags: bool) {
     let node = Endpoint::new(net.population.setup(who, |_| true), Node::new(<_>::default()));
     net.hosts[who].machine = Some(Box::new(node));
-    let tenure = renewed_at.map(|renewed_at| Tenure { first_slot: 0, renewed_at });
     let info = net.population.chain.slot(0);
-    net.give(
-        who,
-        Input::Disk(DiskReply::LogOpened(LogEnd { newest: Some(0), tenure, refuted: None })),
-    );
+    net.give(who, Input::Disk(DiskReply::LogOpened(LogEnd { id: 1, closed: [0].into() })));
+    net.give(who, Input::Given { slot: 0, is_ours: is_same_log });
     net.give(who, Input::Joined(Vec::from_iter((!lags).then(|| info.clone()))));
     net.give(who, Input::Slot(info));
 }
@@ -41,8 +38,7 @@ fn come_back(net: &mut TestNet, who: usize, renewed_at: Option<Time>, lags: bool
 fn a_member_that_is_killed_between_its_sync_and_its_vote_votes_once_it_is_back() {
     for (has_rebooted, lags) in [(false, false), (false, true), (true, false), (true, true)] {
         let (mut net, voter) = killed_after_its_sync();
-        let renewed_at = (!has_rebooted).then_some(net.now - ms(240));
-        come_back(&mut net, voter, renewed_at, lags);
+        come_back(&mut net, voter, !has_rebooted, lags);
         net.finish();
         let header = net.verdict(voter, 0).unwrap().header;
         let votes: Vec<_> = net.hosts[voter].votes.iter().map(|vote| vote.available).collect();
@@ -54,7 +50,7 @@ fn a_member_that_is_killed_between_its_sync_and_its_vote_votes_once_it_is_back()
 fn each_run_repeats_the_very_same_vote() {
     let (mut net, voter) = killed_after_its_sync();
     for _ in 0..2 {
-        come_back(&mut net, voter, None, false);
+        come_back(&mut net, voter, false, false);
         net.run_for(ms(100));
         net.stop(voter);
     }
@@ -67,7 +63,7 @@ fn no_vote_is_repeated_after_the_deadline() {
     for (left, votes) in [(20, 1), (5, 0), (0, 0)] {
         let (mut net, voter) = killed_after_its_sync();
         net.run_until(net.population.chain.slot(0).deadline() - ms(left));
-        come_back(&mut net, voter, None, false);
+        come_back(&mut net, voter, false, false);
         net.run_for(ms(1000));
         assert_eq!(net.hosts[voter].votes.len(), votes, "{left}");
     }
@@ -81,7 +77,7 @@ fn only_a_members_available_is_voted_after_a_restart() {
     net.hosts[outsider].disk.verdicts.insert(0, verdict);
     net.hosts[voter].disk.verdicts.get_mut(&0).unwrap().reason = Reason::Late;
     for who in [voter, outsider] {
-        come_back(&mut net, who, None, false);
+        come_back(&mut net, who, false, false);
     }
     net.finish();
     assert!([voter, outsider].iter().all(|&who| net.hosts[who].votes.is_empty()));

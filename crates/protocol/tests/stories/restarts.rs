@@ -29,6 +29,7 @@ fn restart(net: &mut TestNet, who: Who, faults: &[Fault]) {
     net.hosts[who].machine = Some(Box::new(node));
     let slot = net.population.chain.slot(0);
     let listed = (!faults.contains(&Fault::LaggingClient)).then(|| slot.clone());
+    net.give(who, Input::Given { slot: 0, is_ours: !faults.contains(&Fault::EmptyDisk) });
     net.give(who, Input::Joined(listed.into_iter().collect()));
     net.give(who, Input::Slot(slot));
 }
@@ -50,13 +51,13 @@ fn changes_its_verdict(faults: &[Fault]) -> bool {
 }
 
 #[test]
-fn no_two_faults_change_a_verdict_and_not_all_three_change_a_vote() {
+fn no_faults_change_a_verdict() {
     let all = [Fault::EmptyDisk, Fault::LaggingClient, Fault::SlowClock];
     for sound in all {
         let faults: Vec<_> = all.into_iter().filter(|&fault| fault != sound).collect();
         assert!(!changes_its_verdict(&faults), "{faults:?}");
     }
-    changes_its_verdict(&all);
+    assert!(!changes_its_verdict(&all));
 }
 
 #[test]
@@ -79,7 +80,6 @@ fn a_builder_that_comes_early_gets_no_verdict_before_the_slot_starts() {
 
 #[test]
 fn a_clock_that_was_far_ahead_at_the_join_costs_no_slot_once_it_is_right() {
-    cov_mark::check!(clock_is_back_before_the_join);
     let mut net = TestNet::running(NODES);
     let voter = net.population.committee(0)[0];
     net.stop(voter);

@@ -8,7 +8,6 @@ use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
-use std::time::Duration;
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -47,10 +46,6 @@ struct State {
     /// The bytes appended to any file since the last sync of any.
     unflushed_bytes: usize,
     flushed_bytes: usize,
-    /// How many snapshots and reboots lie between it and a disk that began empty.
-    copies: u64,
-    files_made: u64,
-    uptime: Option<Duration>,
     note: Option<Vec<u8>>,
     refuses_notes: bool,
     /// Whether the fault stands for the process's death, and so stops notes too.
@@ -64,8 +59,6 @@ type Change = Vec<(Box<str>, Option<Inode>)>;
 
 #[derive(Clone, Default)]
 struct Contents {
-    /// Tells it from every other file that the disk has had.
-    number: u64,
     head: Vec<Arc<Chunk>>,
     tail: Vec<u8>,
     durable_bytes: usize,
@@ -133,24 +126,17 @@ impl FakeFolder {
         state.fault.take_if(|(fault, _)| *fault == Fault::Failing);
     }
 
-    /// Sets what [`Folder::uptime`] gives, which is nothing at first.
-    pub fn set_uptime(&self, uptime: Duration) {
-        locked(&self.0).uptime = Some(uptime);
-    }
-
-    /// Gives every file another fingerprint and loses the note, as a reboot does.
+    /// Loses the note, as a reboot does.
     pub fn reboot(&self) {
-        let mut state = locked(&self.0);
-        (state.copies, state.note) = (state.copies + 1, None);
+        locked(&self.0).note = None;
     }
 
-    /// Has [`Folder::set_note`] fail from now on, or work again.
+    /// Has [`Folder::set_note`] fail from now on, as a full tmpfs does, or work again.
     pub fn refuse_notes(&self, refuses: bool) {
         locked(&self.0).refuses_notes = refuses;
     }
 
-    /// Rolls the file system back in place to a `snapshot` of it. Each file gets back the fingerprint that
-    /// it had then, unless there has been a reboot.
+    /// Rolls the file system back in place to a `snapshot` of it. The note stays.
     pub fn roll_back(&self, snapshot: &Self) {
         let files = std::mem::take(&mut locked(&snapshot.snapshot(0).0).durable);
         let mut state = locked(&self.0);
@@ -164,7 +150,6 @@ impl FakeFolder {
         let durable = state.durable.iter().map(|(name, inode)| (name.clone(), copy(inode)));
         let snapshot = Self::new(&state.pool);
         locked(&snapshot.0).durable = durable.collect();
-        locked(&snapshot.0).copies = state.copies + 1;
         snapshot.lose_power(seed);
         snapshot
     }
@@ -238,12 +223,7 @@ impl State {
 
 impl Contents {
     fn make_durable(&mut self, bytes: Vec<u8>) {
-        *self = Self {
-            number: self.number,
-            durable_bytes: bytes.len(),
-            tail: bytes,
-            ..Self::default()
-        };
+        *self = Self { durable_bytes: bytes.len(), tail: bytes, ..Self::default() };
     }
 
     fn len(&self) -> usize {
@@ -328,25 +308,14 @@ impl Folder for FakeFolder {
         Ok(locked(&inode).len())
     }
 
-    fn fingerprint(&self, name: &str) -> Option<[u8; 32]> {
-        let state = locked(&self.0);
-        let inode = state.find(name).ok()?;
-        let contents = locked(&inode);
-        let marks = [state.copies, contents.number, contents.len() as u64];
-        Some(blake3::hash(&marks.map(u64::to_le_bytes).concat()).into())
-    }
-
-    fn uptime(&self) -> Option<Duration> {
-        locked(&self.0).uptime
-    }
-
     fn note(&self) -> Option<Vec<u8>> {
         locked(&self.0).note.clone()
     }
 
     fn set_note(&self, bytes: &[u8]) -> io::Result<()> {
         let mut state = locked(&self.0);
-        if state.refuses_notes || state.is_fault_fatal && matches!(state.fault, Some((_, 0))) {
+        let is_dead = state.is_fault_fatal && matches!(state.fault, Some((_, 0)));
+        if is_dead || (state.refuses_notes && !bytes.is_empty()) {
             return Err(ErrorKind::ReadOnlyFilesystem.into());
         }
         state.note = Some(bytes.to_vec());
@@ -359,8 +328,7 @@ impl Folder for FakeFolder {
             return Err(ErrorKind::AlreadyExists.into());
         }
         state.step(true)?;
-        state.files_made += 1;
-        let inode = Arc::new(Mutex::new(Contents { number: state.files_made, ..<_>::default() }));
+        let inode = Inode::default();
         state.pending.push(vec![(name.into(), Some(inode.clone()))]);
         Ok(Box::new(FakeFile { folder: self.clone(), inode }))
     }

@@ -2,12 +2,13 @@
 //! system in memory.
 //!
 //! That is below `$RUNTIME_DIRECTORY`, which systemd sets, or else below `/dev/shm`. A note is named
-//! after its folder's device and inode, so all of a host's nodes and containers can share the place.
+//! after its folder's device, inode and time of creation, so all of a host's nodes and containers can share the place.
 
 use std::fs;
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
 
 /// How `statfs` names tmpfs.
 const TMPFS: u32 = 0x0102_1994;
@@ -29,7 +30,10 @@ impl Note {
 
     fn below(base: &Path, metadata: &fs::Metadata) -> Self {
         let place = base.join(format!("larkspur-{}", rustix::process::geteuid().as_raw()));
-        Self { place, name: format!("{}-{}", metadata.dev(), metadata.ino()) }
+        // A folder that is removed and made again may get the same inode.
+        let born = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+        let born = born.unwrap_or_default().as_nanos();
+        Self { place, name: format!("{}-{}-{born}", metadata.dev(), metadata.ino()) }
     }
 
     /// Its path, in a place that is fit for it. That is made anew each time, since a logout may remove it.

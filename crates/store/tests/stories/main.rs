@@ -9,8 +9,8 @@ mod net;
 mod node;
 mod piece_logs;
 mod reader;
+mod seal;
 mod sizes;
-mod tenure;
 mod upkeep;
 mod verdicts;
 

@@ -135,14 +135,17 @@ fn a_damaged_byte_costs_one_record_and_changes_none() {
     cov_mark::check!(verdict_log_has_a_torn_record);
     let folder = FakeFolder::default();
     let mut store = open(&folder);
+    store.verdicts.end(1);
     (0..4).for_each(|slot| drop(record(&mut store, yes(slot))));
     for offset in 0..folder.used_bytes() {
         let damaged = folder.snapshot(0);
+        damaged.set_note(&folder.note().unwrap()).unwrap();
         damaged.damage("verdicts", |bytes| bytes[offset] ^= 1 << (offset % 8));
         let mut store = open(&damaged);
         let kept = all(&mut store).unwrap();
         assert!(kept.len() == 3 && kept.iter().all(|verdict| *verdict == yes(verdict.slot)));
-        assert!((0..3).all(|slot| record(&mut store, no(slot)) != Ok(no(slot))));
+        let end = store.verdicts.end(2);
+        assert!(end.id == 2 || end.closed == (0..4).collect(), "a slot is open again");
     }
 }
 
@@ -160,17 +163,17 @@ fn a_log_that_is_damaged_under_a_running_node_is_whole_again_before_the_next_ver
 }
 
 #[test]
-fn the_log_stays_small_and_takes_no_verdict_for_a_slot_that_it_has_forgotten() {
-    cov_mark::check!(verdict_is_older_than_the_log);
+fn the_log_stays_small_and_a_wrongly_high_number_bars_no_other() {
     let folder = FakeFolder::default();
     let mut store = open(&folder);
-    for slot in 0..2000 {
+    for slot in [1_000_000].into_iter().chain(0..2000) {
         store.execute(DiskRequest::PrepareVerdict);
         record(&mut store, yes(slot)).unwrap();
-        assert!(folder.used_bytes() < 32 << 10);
+        // It has 352 records at most, each with a mark of eight bytes.
+        assert!(folder.used_bytes() < (32 << 10) + 352 * 8);
     }
     assert_eq!(record(&mut store, no(1700)), Ok(yes(1700)));
-    assert_eq!(record(&mut store, no(1000)), Err(DiskError::Superseded));
+    assert_eq!(store.verdicts.get(1_000_000), Ok(None));
 }
 
 #[test]
@@ -201,22 +204,9 @@ fn ten_writers_race_on_a_real_disk_and_one_wins() {
 #[test]
 fn the_format_on_disk_is_pinned() {
     let folder = FakeFolder::default();
-    record(&mut open(&folder), yes(1)).unwrap();
+    record_by((&mut open(&folder), &folder), yes(1), AMPLE).unwrap();
     let hash = blake3::hash(&folder.read("verdicts", usize::MAX).unwrap());
-    assert_eq!(&hash.to_hex()[..16], "2bdd8589dd021b91");
-}
-
-#[test]
-fn an_available_whose_sync_ends_late_is_never_given_out() {
-    for seed in 0..8 {
-        let folder = FakeFolder::default();
-        let mut store = open(&folder);
-        assert_eq!(record_by((&mut store, &folder), yes(1), 2), Ok(yes(1)));
-        assert_eq!(record_by((&mut store, &folder), no(2), 0), Ok(no(2)));
-        assert_eq!(record_by((&mut store, &folder), yes(3), 0), Ok(late(3)));
-        folder.lose_power(seed);
-        assert_eq!(all(&mut open(&folder)), Ok(vec![yes(1), no(2), late(3)]));
-    }
+    assert_eq!(&hash.to_hex()[..16], "6e084b31d470f7c2");
 }
 
 #[test]
@@ -231,63 +221,54 @@ fn an_available_that_is_given_out_at_the_last_moment_survives_a_power_cut() {
 }
 
 #[test]
-fn an_available_that_has_time_for_only_one_sync_is_late() {
+fn an_available_takes_one_sync() {
     let folder = FakeFolder::default();
-    assert_eq!(record_by((&mut open(&folder), &folder), yes(1), 1), Ok(late(1)));
-}
-
-/// Has the log time a sync that takes `micros`.
-pub fn time_a_sync(store: &mut Store, micros: u64) {
-    let mut times = [0, micros].map(Time).into_iter();
-    store.verdicts.execute_by(DiskRequest::PrepareVerdict, || times.next().unwrap());
-}
-
-/// Each sync takes 1 µs.
-#[test]
-fn a_disk_that_is_known_to_have_time_for_only_one_sync_has_its_late_by_the_deadline() {
-    for (deadline, expected, syncs) in [(1, late(1), 1), (2, yes(1), 2)] {
-        let folder = FakeFolder::default();
-        let mut store = open(&folder);
-        (0..2).for_each(|_| time_a_sync(&mut store, 1));
-        let due = DueVerdict { verdict: yes(1), deadline: Time(deadline), randomness: [3; 32] };
-        let mut now = 0;
-        folder.take_syncs();
-        let mut clock = || {
-            now += folder.take_syncs();
-            Time(now as u64)
-        };
-        store.verdicts.execute_by(DiskRequest::RecordVerdict(due), &mut clock);
-        assert_eq!((clock(), all(&mut store)), (Time(syncs), Ok(vec![expected])));
-    }
-}
-
-#[test]
-fn one_slow_sync_before_it_does_not_make_an_available_late() {
-    for timed in [[1, 100], [100, 1]] {
-        let folder = FakeFolder::default();
-        let mut store = open(&folder);
-        timed.into_iter().for_each(|micros| time_a_sync(&mut store, micros));
-        assert_eq!(record_by((&mut store, &folder), yes(1), 2), Ok(yes(1)));
-    }
-}
-
-#[test]
-#[ignore = "known bug runtime-65: it is first told after the deadline"]
-fn an_available_whose_second_sync_is_slower_than_its_first_is_not_told_late() {
-    let folder = FakeFolder::default();
-    let (mut store, mut syncs) = (open(&folder), 0);
+    let mut store = open(&folder);
     let due = DueVerdict { verdict: yes(1), deadline: Time(9), randomness: [3; 32] };
     folder.take_syncs();
-    let mut clock = || {
-        syncs += folder.take_syncs();
-        Time(if syncs < 2 { syncs as u64 } else { 10 })
+    store.execute(DiskRequest::RecordVerdict(due));
+    assert_eq!((folder.take_syncs(), all(&mut store)), (1, Ok(vec![yes(1)])));
+}
+
+#[test]
+fn a_record_of_another_chain_is_not_given_as_this_ones() {
+    let folder = FakeFolder::default();
+    let mut store = open(&folder);
+    record_by((&mut store, &folder), yes(1), AMPLE).unwrap();
+    let due = DueVerdict { verdict: no(1), deadline: Time(9), randomness: [4; 32] };
+    let reply = store.execute(DiskRequest::RecordVerdict(due));
+    assert!(matches!(
+        reply,
+        Some(DiskReply::VerdictRecorded { result: Err(DiskError::OtherChain), .. })
+    ));
+}
+
+/// `LkV1` has no randomness. An "available" was later recorded twice, first as `LkP2`, and a crash could come between.
+#[test]
+fn older_formats_are_migrated() {
+    let stored = |head: &[u8], verdict: Verdict| {
+        let body = verdict.to_bytes();
+        let record = [head, &(body.len() as u16).to_le_bytes(), &body].concat();
+        [&record[..], &blake3::hash(&record).as_bytes()[..16]].concat()
     };
-    store.verdicts.execute_by(DiskRequest::RecordVerdict(due), &mut clock);
-    let is_timely = clock() <= Time(9);
-    assert!(
-        is_timely || all(&mut store) != Ok(vec![yes(1)]),
-        "it is first told after the deadline"
-    );
+    let (provisional, last) = (b"LkP2marks...", b"LkV2marks...");
+    let records = [
+        stored(b"LkV1", no(1)),
+        stored(provisional, yes(2)),
+        stored(last, yes(2)),
+        stored(provisional, yes(3)),
+        stored(last, late(3)),
+        stored(provisional, yes(4)),
+    ];
+    let folder = FakeFolder::default();
+    folder.replace("verdicts", "draft", &records.concat()).unwrap();
+    for _ in 0..2 {
+        let mut store = open(&folder);
+        assert_eq!(all(&mut store), Ok(vec![no(1), yes(2), late(3)]));
+        assert!(store.verdicts.randomness().map(|(slot, _)| slot).eq([2, 3]));
+    }
+    let bytes = folder.read("verdicts", usize::MAX).unwrap();
+    assert!(!bytes.windows(4).any(|magic| magic == b"LkV1" || magic == b"LkP2"));
 }
 
 #[test]
@@ -311,8 +292,7 @@ fn whatever_is_told_of_a_late_or_failed_available_is_durable_and_lasts() {
         }
 
         folder.set_fault(None);
-        // The first two steps make the provisional record durable.
-        let stands = if in_time == 1 && steps >= 2 { yes(1) } else { late(1) };
+        let stands = yes(1);
         assert!(told.is_err() || told == Ok(stands.clone()));
         assert_eq!(all(&mut store), Ok(vec![stands.clone()]), "{steps}");
         folder.lose_power(seed);
@@ -327,11 +307,9 @@ fn a_verdict_is_recalled_only_if_it_is_durable_and_names_the_slots_randomness() 
     record(&mut store, yes(1)).unwrap();
     record_by((&mut store, &folder), yes(2), 2).unwrap();
     drop(store);
-    let recall = |slot, randomness| match open(&folder).execute(DiskRequest::RecallVerdict {
-        slot,
-        randomness,
-        deadline: Time(9),
-    }) {
+    let recall = |slot, randomness| match open(&folder)
+        .execute(DiskRequest::RecallVerdict { slot, randomness })
+    {
         Some(DiskReply::VerdictRecalled(synced)) => Some(synced.verdict().clone()),
         _ => None,
     };
@@ -356,11 +334,11 @@ fn records_with_and_without_their_randomness_are_read_side_by_side() {
 #[test]
 fn a_log_says_of_which_slot_its_folder_has_two_headers() {
     let folder = FakeFolder::default();
-    assert_eq!(open(&folder).verdicts.end(Time::ZERO).refuted, None);
+    assert!(open(&folder).verdicts.end(1).closed.is_empty());
     for name in ["0000000007.evidence", "0000000005.evidence", "0000000009.rows"] {
         folder.create(name).unwrap();
     }
-    assert_eq!(open(&folder).verdicts.end(Time::ZERO).refuted, Some(7));
+    assert_eq!(open(&folder).verdicts.end(1).closed, [5, 7].into());
 }
 
 #[test]

@@ -215,8 +215,8 @@ impl SyncedVerdict {
 
 /// A committee member's signed "available".
 ///
-/// "Unavailable" is never signed, since a missing vote means the same. So whatever becomes of a
-/// node's disk, and however many processes have its key, the key cannot vote both ways.
+/// "Unavailable" is never signed, since a missing vote means the same. So two votes of one key
+/// can differ only if the builder has signed two headers, and two processes have each seen one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Vote {
     /// The slot.

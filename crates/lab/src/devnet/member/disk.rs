@@ -72,14 +72,6 @@ impl Folder for VolatileFolder {
         self.real.read_range(name, range)
     }
 
-    fn fingerprint(&self, name: &str) -> Option<[u8; 32]> {
-        self.real.fingerprint(name)
-    }
-
-    fn uptime(&self) -> Option<Duration> {
-        self.real.uptime()
-    }
-
     fn note(&self) -> Option<Vec<u8>> {
         self.real.note()
     }

@@ -19,7 +19,7 @@ use std::time::Duration;
 use larkspur_builder::{Gateways, OfferServer};
 use larkspur_devchain::ChainClient;
 use larkspur_protocol::{Input, Machine, NodeSettings};
-use larkspur_runtime::{Disks, Handle, KeyAgreement, OpenedLog, Runtime, Stopped, system_time};
+use larkspur_runtime::{Disks, Handle, KeyAgreement, Runtime, Stopped, system_time};
 use larkspur_store::{RealFolder, Store};
 use larkspur_wire::{Time, Validator};
 use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
@@ -120,7 +120,7 @@ pub fn run_member(config: &str) -> Result<()> {
     let mut shaper = Shaper::new(&participants, who, plan.shaping, &cities, clock)
         .map_err(doing(format_args!("opening the socket of {who}")))?;
     let full = FullSpans::new(clock);
-    let runtime = runtime(&population, who, data, full.clone())?;
+    let (runtime, log_id) = runtime(&population, who, data, full.clone())?;
     let local_faults = LocalFaults::new(population.clone(), &config, clock, shaper.tap(), full);
     let tracer = Tracer::new(&config, plan.out, &participants, clock, shaper.tap(), local_faults)?;
     let settings = NodeSettings { confirm: plan.confirm, ..NodeSettings::default() };
@@ -153,8 +153,9 @@ pub fn run_member(config: &str) -> Result<()> {
     }
     let sign = |node| signing::start(&config, &participants, (node, &seed), handle.clone());
     let signing = plan.term_slots.and(who.node()).map(sign).transpose()?;
+    let node = who.node().map(Validator).zip(log_id);
     let following = ChainClient(config.chain)
-        .follow(move |input| pass_on(input, &population, who, clock, &handle));
+        .follow(node, move |input| pass_on(input, &population, who, clock, &handle));
     following.map_err(doing("starting a thread"))?;
     // On one machine, its other work would pay for that share.
     let is_on_hosts = participants.contact(who).is_some_and(|me| !me.address.ip().is_loopback());
@@ -172,6 +173,11 @@ fn pass_on(
     clock: Clock,
     handle: &Handle<dyn Machine>,
 ) -> Result<(), Stopped> {
+    if let Input::Slot(info) = &input
+        && who == Who::Builder(population.builder_of(info.slot))
+    {
+        handle.input(Input::Claim(info.clone()))?;
+    }
     let announcement = match &input {
         Input::Slot(info) if population.scenario().chain.lag_ms > 0 => {
             population.announcement(who, info.slot)
@@ -203,23 +209,26 @@ fn meet_everybody(agreement: &KeyAgreement, directory: Directory, who: Who) {
     });
 }
 
+/// The runtime of `who`, with the ID of its verdict log if it is a node.
 fn runtime(
     population: &Population,
     who: Who,
     data: &Data,
     full: FullSpans,
-) -> Result<Runtime<dyn Machine>> {
-    let Who::Node(node) = who else { return Runtime::new().map_err(doing("starting a runtime")) };
+) -> Result<(Runtime<dyn Machine>, Option<u64>)> {
+    let Who::Node(node) = who else {
+        return Ok((Runtime::new().map_err(doing("starting a runtime"))?, None));
+    };
     let path = data.disk(node);
     let real = RealFolder::open(&path).map_err(at(&path))?;
     let folder = VolatileFolder::new(real, full, population.is_honest(node));
     let store = Store::open(Arc::new(folder)).map_err(io::Error::other).map_err(at(&path))?;
     let skew_us = population.clock_offset_us(who);
     let skewed = move |now: Time| Time(now.0.saturating_add_signed(skew_us));
-    let log = OpenedLog::new(|now| store.verdicts.end(skewed(now)));
-    let sealer = store.verdicts.sealer();
+    let log = store.verdicts.end(system_time().0);
+    let (log_id, sealer) = (log.id, store.verdicts.sealer());
     Runtime::with_log(Disks::new(store, move || skewed(system_time())), log)
-        .map(|it| it.with_sealer(sealer))
+        .map(|runtime| (runtime.with_sealer(sealer), Some(log_id)))
         .map_err(doing("starting a runtime"))
 }
 

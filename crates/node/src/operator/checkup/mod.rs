@@ -92,12 +92,10 @@ async fn seen_at(service: &Service, boot: &[Enr]) -> Option<IpAddr> {
 }
 
 /// Holds this machine's clock against the boot node's that is nearest to it.
-///
-/// `tell` is given each one's skew as it is learnt.
-async fn check_clock(service: &Service, boot: &[Enr], tell: impl Fn(&Skew)) -> Finding {
+async fn check_clock(service: &Service, boot: &[Enr]) -> Finding {
     let mut skews = Vec::new();
     for peer in boot {
-        skews.extend(service.skew(peer).await.inspect(&tell));
+        skews.extend(service.skew(peer).await);
     }
     let least_ms = |skew: &Skew| skew.ahead_ms.abs() - skew.error_ms;
     let nearest = skews.into_iter().min_by(|a, b| least_ms(a).total_cmp(&least_ms(b)));

@@ -1,11 +1,11 @@
-//! Several runs of one validator or builder, of which one at most may act in a slot.
+//! Several runs of one validator or builder, each with a consensus client of its own. One at most may act in a slot.
 
 mod builders;
 
 use std::ops::Range;
 use std::time::Duration;
 
-use larkspur_protocol::{DiskReply, Endpoint, Input, LogEnd, Node, Tenure};
+use larkspur_protocol::{DiskReply, Endpoint, Input, LogEnd, Node};
 use larkspur_wire::{Claim, Message, NOTICE, Reason, SLOT, Time};
 
 use crate::support::{Fixtures, Host, Population, Sent, Shared, TestNet, Who, blob, ms};
@@ -16,34 +16,29 @@ const ME: Who = 0;
 
 /// Starts a run of [`ME`] on the host `who`, whose join lists these slots.
 fn start(net: &mut TestNet, who: Who, listed: Range<u64>) -> Shared<Endpoint<Node>> {
-    start_on(net, who, (LogEnd::default(), net.now.0 + who as u64), listed)
+    start_on(net, who, net.now.0 + who as u64, listed)
 }
 
-/// The same on a log that need not be empty, and whose identity is `run`.
-fn start_on(
-    net: &mut TestNet,
-    who: Who,
-    (log, run): (LogEnd, u64),
-    listed: Range<u64>,
-) -> Shared<Endpoint<Node>> {
-    start_knowing(net, (who, |_| true), (log, run), listed)
+/// The same on a log whose ID is `run`.
+fn start_on(net: &mut TestNet, who: Who, run: u64, listed: Range<u64>) -> Shared<Endpoint<Node>> {
+    start_knowing(net, (who, |_| true), run, listed)
 }
 
 /// The same with a view of those whom it `knows`.
 fn start_knowing(
     net: &mut TestNet,
     (who, knows): (Who, impl FnMut(Who) -> bool),
-    (log, run): (LogEnd, u64),
+    run: u64,
     listed: Range<u64>,
 ) -> Shared<Endpoint<Node>> {
     let mut setup = net.population.setup(ME, knows);
     setup.addresses = net.hosts[who].moved_to.map_or(setup.addresses, Into::into);
     setup.secret = *blake3::hash(&(net.now.0 + who as u64).to_le_bytes()).as_bytes();
-    let node = Shared::new(Endpoint::new(setup, Node::new(<_>::default()).fenced(run)));
+    let node = Shared::new(Endpoint::new(setup, Node::new(<_>::default())));
     net.stop(who);
     net.hosts[who].machine = Some(Box::new(node.clone()));
     net.give(who, Input::Validators(net.population.chain.sets[0].clone()));
-    net.give(who, Input::Disk(DiskReply::LogOpened(log)));
+    net.give(who, Input::Disk(DiskReply::LogOpened(LogEnd { id: run, ..LogEnd::default() })));
     net.give(who, Input::Joined(listed.map(|slot| net.population.chain.slot(slot)).collect()));
     node
 }
@@ -135,18 +130,16 @@ fn two_processes_never_both_decide_whenever_their_clients_announce_and_whatever_
 
 /// Plays slot 1 with a twin that knows `known` peers, of which none is a registrar of the first run. It
 /// finds all others `found_after` the announcement.
-fn twin_with_a_young_view(known: usize, found_after: Option<Duration>) {
+fn twin_with_a_young_view(known: usize, found_after: Duration) {
     let (mut net, _) = running();
     let claims = net.sent.iter().filter(|sent| claim_in(sent).is_some());
     let registrars = Vec::from_iter(claims.filter_map(|sent| net.population.at(sent.to)));
     let others = Vec::from_iter((1..NODES).filter(|who| !registrars.contains(who)).take(known));
     let (twin, info) = (add_host(&mut net), net.population.chain.slot(1));
-    start_knowing(&mut net, (twin, |who| others.contains(&who)), (LogEnd::default(), 7), 0..1);
+    start_knowing(&mut net, (twin, |who| others.contains(&who)), 7, 0..1);
     net.announce(1);
-    if let Some(wait) = found_after {
-        net.run_for(wait);
-        (1..NODES).for_each(|who| net.give(twin, Input::Peer(net.population.contacts[who])));
-    }
+    net.run_for(found_after);
+    (1..NODES).for_each(|who| net.give(twin, Input::Peer(net.population.contacts[who])));
     net.run_until(info.end());
     assert!(net.verdict(ME, 1).is_some(), "set-up: the first run decides");
     assert_eq!(net.verdict(twin, 1), None);
@@ -154,19 +147,14 @@ fn twin_with_a_young_view(known: usize, found_after: Option<Duration>) {
 
 #[test]
 fn a_second_process_claims_at_the_registrars_that_it_finds_after_others_have_answered() {
-    twin_with_a_young_view(20, Some(ms(3000)));
-}
-
-#[test]
-fn a_new_process_that_has_found_few_peers_and_none_of_its_registrars_says_nothing() {
-    twin_with_a_young_view(9, None);
+    [9, 20].into_iter().for_each(|known| twin_with_a_young_view(known, ms(3000)));
 }
 
 #[test]
 fn the_first_process_takes_its_address_back_from_a_second_that_has_ended() {
     let (mut net, _) = running();
     let twin = add_host(&mut net);
-    let second = start_knowing(&mut net, (twin, |_| false), (LogEnd::default(), 7), 0..1);
+    let second = start_knowing(&mut net, (twin, |_| false), 7, 0..1);
     (1..NODES).for_each(|who| net.give(twin, Input::Peer(net.population.contacts[who])));
     let address = net.hosts[twin].moved_to;
     let misled = |net: &TestNet| net.sent.iter().filter(|it| Some(it.to) == address).count();
@@ -185,7 +173,7 @@ fn the_first_process_takes_its_address_back_from_a_second_that_has_ended() {
 fn the_first_process_takes_its_address_back_from_a_standby_that_died_slots_ago() {
     let (mut net, _) = running();
     let standby = add_host(&mut net);
-    start_knowing(&mut net, (standby, |_| false), (LogEnd::default(), 7), 0..1);
+    start_knowing(&mut net, (standby, |_| false), 7, 0..1);
     (1..NODES).for_each(|who| net.give(standby, Input::Peer(net.population.contacts[who])));
     let missed = Vec::from_iter((1..5).map(|slot| net.population.chain.slot(slot)));
     for info in &missed {
@@ -216,7 +204,7 @@ fn a_standby_takes_over_from_a_process_that_its_client_has_left() {
 }
 
 #[test]
-fn a_run_that_is_cut_off_in_either_direction_says_nothing() {
+fn a_run_that_is_cut_off_in_either_direction_has_a_verdict() {
     for is_mute in [false, true] {
         let (mut net, _) = running();
         let address = net.population.address(ME);
@@ -224,19 +212,21 @@ fn a_run_that_is_cut_off_in_either_direction_says_nothing() {
             Box::new(move |sent| if is_mute { sent.from == ME } else { sent.to == address });
         play(&mut net, 1);
         net.loses = Box::new(|_| false);
-        assert_eq!(net.verdict(ME, 1), None);
+        assert!(net.verdict(ME, 1).is_some());
         play(&mut net, 2);
         assert!(net.verdict(ME, 2).is_some());
     }
 }
 
+/// Peers do not answer a claim of a slot that is long over, so three slots behind only the client's fence helps.
 #[test]
 fn a_lost_log_a_lagging_client_and_a_slow_clock_bring_no_second_verdict() {
-    for slots_behind in [1, 3] {
+    for (slots_behind, has_fence) in [(1, false), (1, true), (3, true)] {
         let (mut net, _) = running();
         (1..=slots_behind).for_each(|slot| play(&mut net, slot));
         net.hosts[ME] = Host { clock_lag: SLOT * slots_behind as u32, ..Host::default() };
         let second = start(&mut net, ME, 0..1);
+        net.give(ME, Input::Given { slot: 1, is_ours: !has_fence });
         net.give(ME, Input::Slot(net.population.chain.slot(1)));
         net.run_for(2 * SLOT);
         assert_eq!(net.verdict(ME, 1), None);
@@ -245,7 +235,7 @@ fn a_lost_log_a_lagging_client_and_a_slow_clock_bring_no_second_verdict() {
 }
 
 #[test]
-fn a_new_tenure_with_a_lagging_client_does_not_decide_after_two_headers() {
+fn a_new_folder_with_a_lagging_client_does_not_decide_after_two_headers() {
     let (mut net, _) = running();
     let (builder, info) = (net.population.builder, net.population.chain.slot(1));
     net.announce(1);
@@ -265,14 +255,14 @@ fn a_new_tenure_with_a_lagging_client_does_not_decide_after_two_headers() {
 }
 
 #[test]
-fn a_quick_restart_is_no_rival_of_its_own_tenure() {
+fn a_quick_restart_is_no_rival_of_its_own_log() {
     for is_own in [true, false] {
         let (mut net, _) = running();
         net.begin(1);
         let run = net.sent.iter().find_map(claim_in).unwrap().1.run;
-        let tenure = Tenure { first_slot: 0, renewed_at: net.now };
-        let log = LogEnd { newest: Some(0), tenure: Some(tenure), refuted: None };
-        start_on(&mut net, ME, (log, run ^ u64::from(!is_own)), 0..2);
+        start_on(&mut net, ME, run ^ u64::from(!is_own), 0..1);
+        net.give(ME, Input::Slot(net.population.chain.slot(1)));
+        net.run_for(ms(100));
         net.give(net.population.builder, Input::Blob { slot: 1, bytes: blob(0) });
         net.finish();
         assert_eq!(
@@ -302,7 +292,7 @@ fn a_second_process_finds_the_claim_of_one_whose_registrars_are_all_down() {
     registrars.iter().for_each(|&who| net.stop(who));
     let twin = add_host(&mut net);
     let is_up = |peer| !registrars.contains(&peer);
-    let second = start_knowing(&mut net, (twin, is_up), (LogEnd::default(), 7), 0..1);
+    let second = start_knowing(&mut net, (twin, is_up), 7, 0..1);
     for slot in 1..4 {
         net.begin(slot);
         net.finish();
@@ -340,19 +330,40 @@ fn a_registrar_cannot_feign_a_rival() {
     assert!(net.verdict(ME, 1).is_some() && !node.lock().role().must_give_way());
 }
 
-/// Each side looks to its run as the whole network does when the other side is hostile and silent.
-#[test]
-#[ignore = "known bug runtime-21: both runs decide the slot"]
-fn two_processes_on_the_two_sides_of_a_partition_do_not_both_decide() {
+/// Plays slot 1 with a second process on the other side of a partition, and says which of the two decide it.
+fn across_a_partition(is_given_to_both: bool) -> [bool; 2] {
     let (mut net, _) = running();
     let (twin, population) = (add_host(&mut net), net.population.clone());
     let is_far = move |who: Who| who == twin || (NODES / 2..NODES).contains(&who);
     net.loses =
         Box::new(move |sent| is_far(sent.from) != population.at(sent.to).is_none_or(is_far));
     start(&mut net, twin, 0..1);
+    net.give(twin, Input::Given { slot: 1, is_ours: is_given_to_both });
     play(&mut net, 1);
-    assert!(
-        net.verdict(ME, 1).is_none() || net.verdict(twin, 1).is_none(),
-        "both runs decide the slot"
-    );
+    [ME, twin].map(|who| net.verdict(who, 1).is_some())
+}
+
+#[test]
+fn one_client_keeps_two_processes_apart_across_a_partition() {
+    assert_eq!(across_a_partition(false), [true, false]);
+}
+
+/// Each side looks to its run as the whole network does when the other side is hostile and silent.
+#[test]
+#[ignore = "known bug runtime-21: both runs decide the slot"]
+fn two_clients_across_a_partition_bring_one_verdict() {
+    assert!(across_a_partition(true) != [true; 2], "both runs decide the slot");
+}
+
+#[test]
+fn the_older_process_gives_way_once_their_one_client_has_chosen_the_other() {
+    let (mut net, first) = running();
+    let standby = add_host(&mut net);
+    let second = start(&mut net, standby, 0..1);
+    for slot in 1..4 {
+        net.give(ME, Input::Given { slot, is_ours: false });
+        play(&mut net, slot);
+    }
+    assert_eq!([first, second].map(|run| run.lock().role().must_give_way()), [true, false]);
+    assert_eq!(net.hosts[standby].disk.decided, [1, 2, 3].into());
 }

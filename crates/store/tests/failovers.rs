@@ -1,5 +1,6 @@
 //! One key is run again and again, on folders that are swapped, copied, damaged, rolled back and rebooted,
-//! with pauses, clients that lag and clocks that are wrong. The node and its log are the real ones.
+//! with pauses, clients that lag and clocks that are wrong. The node and its log are the real ones. It has no
+//! peer, so only the consensus client's fence keeps its runs apart.
 //!
 //! Each verdict is marked with its run on the way to the log, so two runs that decide one slot tell
 //! two verdicts, whatever they found.
@@ -56,16 +57,14 @@ struct Run {
     sync: Duration,
     /// How many slots before slot 2 the chain leaves out.
     skipped: usize,
-    /// Whether a boot node tells it the true time, a second after it has begun.
-    is_told_the_time: bool,
 }
 
 /// A process, which may be paused between two of its runs.
 struct Process {
     node: Endpoint<Node>,
     log: VerdictLog,
-    /// What its log said at the join.
-    end: LogEnd,
+    /// The ID of its log.
+    id: u64,
     /// The slots of which it has yet to hear.
     ahead: VecDeque<Arc<SlotInfo>>,
 }
@@ -77,20 +76,6 @@ impl Run {
 
     fn heard_at(&self, info: &SlotInfo) -> Time {
         info.start - NOTICE + self.lag
-    }
-
-    /// Starts and joins a process on `folder`.
-    fn start(&self, folder: &FakeFolder) -> Process {
-        folder.set_uptime(self.from.since(Time::ZERO));
-        let log = Store::open(Arc::new(folder.clone())).unwrap().verdicts;
-        let now = self.clock(self.from);
-        let (mut node, end) = (node(), log.end(now));
-        let slots = [&SLOTS[..2 - self.skipped], &SLOTS[2..]].concat();
-        let (listed, ahead) =
-            slots.split_at(slots.partition_point(|it| self.heard_at(it) <= self.from));
-        node.handle(now, Input::Disk(DiskReply::LogOpened(end)));
-        node.handle(now, Input::Joined(listed.to_vec()));
-        Process { node, log, end, ahead: ahead.iter().cloned().collect() }
     }
 }
 
@@ -104,29 +89,47 @@ struct Key {
     runs: u8,
     told: BTreeMap<u64, Verdict>,
     has_told_two: bool,
+    /// The ID of the log that the client has given each slot to.
+    given: BTreeMap<u64, u64>,
+    /// Whether the client forgets that at each join.
+    is_forgetful: bool,
 }
 
 impl Key {
-    /// Plays `run` on `folder`, and gives what its log said at the join.
-    fn play(&mut self, run: Run, folder: &FakeFolder) -> LogEnd {
-        let mut process = run.start(folder);
-        self.go_on(&mut process, run, folder);
-        process.end
+    /// Starts and joins a process on `folder`.
+    fn start(&mut self, run: Run, folder: &FakeFolder) -> Process {
+        self.runs += 1;
+        self.given.retain(|_, _| !self.is_forgetful);
+        let log = Store::open(Arc::new(folder.clone())).unwrap().verdicts;
+        let (mut node, end, now) = (node(), log.end(self.runs.into()), run.clock(run.from));
+        let (slots, id) = ([&SLOTS[..2 - run.skipped], &SLOTS[2..]].concat(), end.id);
+        let (listed, ahead) =
+            slots.split_at(slots.partition_point(|info| run.heard_at(info) <= run.from));
+        node.handle(now, Input::Disk(DiskReply::LogOpened(end)));
+        listed.iter().for_each(|info| node.handle(now, self.give(info.slot, id)));
+        node.handle(now, Input::Joined(listed.to_vec()));
+        Process { node, log, id, ahead: ahead.iter().cloned().collect() }
+    }
+
+    /// Gives `slot` to the log with that `id`, unless another has it.
+    fn give(&mut self, slot: u64, id: u64) -> Input {
+        Input::Given { slot, is_ours: *self.given.entry(slot).or_insert(id) == id }
+    }
+
+    fn play(&mut self, run: Run, folder: &FakeFolder) {
+        let mut process = self.start(run, folder);
+        self.go_on(&mut process, run);
     }
 
     /// Lets a `process` have the processor during `run`.
-    fn go_on(&mut self, process: &mut Process, run: Run, folder: &FakeFolder) {
+    fn go_on(&mut self, process: &mut Process, run: Run) {
         self.runs += 1;
-        let (Process { node, log, ahead, .. }, mut now) = (process, run.from);
+        let (Process { node, log, id, ahead }, mut now) = (process, run.from);
         let clock = |now| run.clock(now);
-        let mut told_at = run.is_told_the_time.then_some(now + Duration::from_secs(1));
         while now < run.until {
-            folder.set_uptime(now.since(Time::ZERO));
             while let Some(info) = ahead.pop_front_if(|it| run.heard_at(it) <= now) {
+                node.handle(clock(now), self.give(info.slot, *id));
                 node.handle(clock(now), Input::Slot(info));
-            }
-            if told_at.take_if(|it| *it <= now).is_some() {
-                node.handle(clock(now), Input::OthersTime(now));
             }
             while let Some(output) = node.poll(clock(now)) {
                 let Output::Disk(mut request) = output else { continue };
@@ -134,7 +137,7 @@ impl Key {
                     due.verdict.header = Some(HeaderId([self.runs; 32]));
                 }
                 let mut reply = log.execute_by(request, || clock(now));
-                if let Some(DiskReply::VerdictPrepared { sync, .. }) = &mut reply {
+                if let Some(DiskReply::VerdictPrepared { sync }) = &mut reply {
                     // A node believes only two such syncs in a row.
                     *sync = run.sync;
                     node.handle(clock(now), Input::Disk(reply.clone().unwrap()));
@@ -147,7 +150,7 @@ impl Key {
                     self.told.entry(verdict.slot).or_insert(verdict.clone()) != verdict;
             }
             let wake_at = node.wake_at().map(|it| now + it.since(clock(now)));
-            let next = Time::earliest([wake_at, told_at, ahead.front().map(|it| run.heard_at(it))]);
+            let next = Time::earliest([wake_at, ahead.front().map(|it| run.heard_at(it))]);
             now = next.unwrap_or(run.until).max(now + Duration::from_millis(1));
         }
     }
@@ -174,8 +177,9 @@ fn span(rng: &mut ChaCha8Rng, limits_s: &[u64]) -> Duration {
 
 /// Whether a random history has two verdicts on a slot. Its clients lag by up to `lag_s`, and its
 /// clocks differ by up to `skew_s`.
-fn tells_two(seed: u64, lag_s: u64, skew_s: i64, is_told_the_time: bool) -> bool {
-    let (rng, mut key) = (&mut ChaCha8Rng::seed_from_u64(seed), Key::default());
+fn tells_two(seed: u64, lag_s: u64, skew_s: i64, is_forgetful: bool) -> bool {
+    let (rng, mut key) =
+        (&mut ChaCha8Rng::seed_from_u64(seed), Key { is_forgetful, ..Key::default() });
     let mut folders = [FakeFolder::default(), FakeFolder::default()];
     // The changes of run crowd round one slot, and most histories have few other faults.
     let window_s = *[12, 18, 30].choose(rng).unwrap();
@@ -185,7 +189,7 @@ fn tells_two(seed: u64, lag_s: u64, skew_s: i64, is_told_the_time: bool) -> bool
     changes.sort();
     let (mut now, fault_odds) =
         (last - Duration::from_secs(42), *[10, 30, 1000].choose(rng).unwrap());
-    let ahead_ms = 1000 * rng.random_range(0..=if is_told_the_time { 0 } else { skew_s });
+    let ahead_ms = 1000 * rng.random_range(0..=skew_s);
     for until in changes.into_iter().chain([last + 2 * SLOT]) {
         let run = Run {
             from: now,
@@ -195,13 +199,12 @@ fn tells_two(seed: u64, lag_s: u64, skew_s: i64, is_told_the_time: bool) -> bool
                 - ahead_ms,
             sync: *[DEADLINE, DEADLINE, span(rng, &[3])].choose(rng).unwrap(),
             skipped: 0,
-            is_told_the_time,
         };
-        let mut process = run.start(&folders[0]);
+        let mut process = key.start(run, &folders[0]);
         let taken_at = now.max(until - span(rng, &[4, 8]));
-        key.go_on(&mut process, Run { until: taken_at, ..run }, &folders[0]);
+        key.go_on(&mut process, Run { until: taken_at, ..run });
         let snapshot = folders[0].snapshot(seed);
-        key.go_on(&mut process, Run { from: taken_at, ..run }, &folders[0]);
+        key.go_on(&mut process, Run { from: taken_at, ..run });
         drop(process);
         now = now.max(until) + span(rng, &[0, 0, 0, 4]);
         let [used, other] = &mut folders;
@@ -230,29 +233,19 @@ fn first_that_tells_two(lag_s: u64, skew_s: i64) -> Option<u64> {
 }
 
 #[test]
-fn no_verdict_changes_while_clocks_agree_within_six_seconds_whatever_the_clients_do() {
-    assert_eq!(first_that_tells_two(14, 6), None);
+fn no_verdict_changes_whatever_the_lags_and_the_clocks() {
+    for (lag_s, skew_s) in [(14, 6), (0, 20), (20, 20)] {
+        assert_eq!(first_that_tells_two(lag_s, skew_s), None);
+    }
 }
 
 #[test]
-fn no_verdict_changes_while_clients_are_punctual_whatever_the_clocks_do() {
-    assert_eq!(first_that_tells_two(0, 20), None);
+fn control_the_histories_find_two_verdicts_without_the_fence() {
+    assert!((0..HISTORIES).into_par_iter().any(|seed| tells_two(seed, 0, 0, true)));
 }
 
 #[test]
-fn no_verdict_changes_while_a_boot_node_tells_the_time_to_hosts_that_lag_and_are_slow() {
-    let tells_two = |&seed: &u64| tells_two(seed, 20, 20, true);
-    assert_eq!((0..HISTORIES / 2).into_par_iter().find_first(tells_two), None);
-}
-
-/// Only its claims keep a node from this, and here it has no peer.
-#[test]
-fn control_the_histories_find_two_verdicts_with_lagging_clients_and_clocks_that_differ_by_more() {
-    assert!(first_that_tells_two(14, 7).is_some());
-}
-
-#[test]
-fn a_member_whose_breaks_are_short_has_a_verdict_on_every_slot_for_whose_deadline_it_is_back() {
+fn after_any_break_a_member_decides_every_slot_for_whose_deadline_it_is_back() {
     (0..HISTORIES / 20).into_par_iter().for_each(|seed| {
         let (rng, mut key) = (&mut ChaCha8Rng::seed_from_u64(seed), Key::default());
         let (folder, mut run) = (FakeFolder::default(), run(-9000, 1100));
@@ -264,7 +257,7 @@ fn a_member_whose_breaks_are_short_has_a_verdict_on_every_slot_for_whose_deadlin
                 SLOTS[2..].iter().filter(is_owed).all(|it| key.told.contains_key(&it.slot)),
                 "{seed}"
             );
-            run.from = run.until + span(rng, &[7]);
+            run.from = run.until + span(rng, &[7, 14]);
             run.until = run.from + span(rng, &[1, 14]) + Duration::from_millis(1);
         }
     });
@@ -288,10 +281,10 @@ fn a_failover_to_an_empty_folder_and_back_at_any_two_moments_brings_at_most_one_
 /// Pauses a process `away` at one moment, lets a standby have its key, and wakes it `back` at another, `until` a third.
 fn paused_beside_a_standby(away: i64, back: i64, until: i64) -> (Key, FakeFolder) {
     let (mut key, first) = (Key::default(), FakeFolder::default());
-    let mut paused = run(-30_000, away).start(&first);
-    key.go_on(&mut paused, run(-30_000, away), &first);
+    let mut paused = key.start(run(-30_000, away), &first);
+    key.go_on(&mut paused, run(-30_000, away));
     key.play(Run { lag: SLOT / 2, sync: DEADLINE, ..run(away, back) }, &FakeFolder::default());
-    key.go_on(&mut paused, run(back, until), &first);
+    key.go_on(&mut paused, run(back, until));
     (key, first)
 }
 
@@ -302,7 +295,8 @@ fn a_process_that_is_paused_between_any_two_moments_gives_no_second_verdict() {
         for back in moments.iter().copied().filter(|&back| back >= away) {
             let (key, first) = paused_beside_a_standby(away, back, 4001);
             let newest = VerdictLog::inspect(&first).unwrap().pop().map(|it| it.slot);
-            let is_owed = back - away < 7500 || back < -8000;
+            // The standby gets the slot only if the first process has slept through its announcement.
+            let is_owed = away > -8000 || back <= -2000;
             assert!(newest == Some(2) || !is_owed, "away at {away} ms, and back at {back} ms");
             assert!(!key.has_told_two, "{away} {back}");
         }
@@ -319,7 +313,7 @@ fn a_restart_after_a_pause_beside_a_standby_between_any_two_moments_brings_no_se
                 let (mut key, first) = paused_beside_a_standby(away, back, back + awake);
                 key.play(run(back + awake, 6000), &first);
                 assert!(!key.has_told_two, "{away} {back} {awake}");
-                let is_owed = back < 3500 && (back - away < 7500 || back < -8000);
+                let is_owed = back < 3500 && (away > -8000 || back <= -2000);
                 assert!(key.told.contains_key(&2) || !is_owed, "{away} {back} {awake}");
             }
         }
@@ -327,13 +321,13 @@ fn a_restart_after_a_pause_beside_a_standby_between_any_two_moments_brings_no_se
 }
 
 #[test]
-fn a_slow_standby_that_has_been_told_the_time_does_not_decide_again_by_restarting() {
+fn a_very_slow_standby_does_not_decide_again_by_restarting() {
     for restart in (500..=36_000).step_by(500) {
         let (mut key, standby) = (Key::default(), FakeFolder::default());
         key.play(Run { sync: DEADLINE, ..run(-30_000, 1) }, &FakeFolder::default());
         for run in [run(1, restart), run(restart, 100_000)] {
             let lag = Duration::from_secs(30);
-            key.play(Run { lag, behind_ms: 30_000, is_told_the_time: true, ..run }, &standby);
+            key.play(Run { lag, behind_ms: 30_000, ..run }, &standby);
         }
         assert!(key.told.contains_key(&7) && !key.has_told_two, "{restart}");
     }
@@ -354,7 +348,7 @@ fn a_standby_with_a_slow_clock_and_a_lagging_client_does_not_decide_again_by_res
 }
 
 #[test]
-fn a_tenure_lasts_through_a_minute_without_an_announcement() {
+fn a_slot_is_decided_after_a_minute_without_an_announcement() {
     let (mut key, folder) = (Key::default(), FakeFolder::default());
     for run in [run(-70_000, -8300), run(-7700, 5000)] {
         key.play(Run { skipped: 2, ..run }, &folder);
@@ -362,18 +356,23 @@ fn a_tenure_lasts_through_a_minute_without_an_announcement() {
     assert!(key.told.contains_key(&2));
 }
 
-/// Why runtime-27 has no fix. The standby is a newcomer that heard the announcement, so it owes a
-/// verdict. The run that comes back gets the same inputs with it as without it.
+/// Why a reboot costs a slot that was given out before it: the process gets the same inputs as on a restored image.
 #[test]
-fn a_log_that_was_away_from_the_announcement_to_the_start_cannot_tell_whether_a_standby_ran() {
-    let comeback = |has_standby: bool| {
-        let (mut key, first) = (Key::default(), FakeFolder::default());
-        key.play(run(-30_000, -8002), &first);
-        if has_standby {
-            key.play(Run { sync: DEADLINE, ..run(-8001, 10) }, &FakeFolder::default());
+fn a_reboot_looks_like_an_image_from_before_a_verdict() {
+    let comeback = |is_image: bool| {
+        let (mut key, folder) = (Key::default(), FakeFolder::default());
+        let first = Run { sync: DEADLINE, ..run(-30_000, -1) };
+        let mut process = key.start(first, &folder);
+        key.go_on(&mut process, first);
+        let image = folder.snapshot(0);
+        if is_image {
+            key.go_on(&mut process, run(-1, 10));
         }
-        assert_eq!(key.told.contains_key(&2), has_standby);
-        key.play(run(10, 6000), &first)
+        assert_eq!(key.told.contains_key(&2), is_image);
+        drop(process);
+        folder.reboot();
+        let folder = if is_image { image } else { folder };
+        (Store::open(Arc::new(folder)).unwrap().verdicts.end(99), key.given)
     };
     assert_eq!(comeback(true), comeback(false));
 }
