@@ -29,6 +29,7 @@ mod namespaces;
 mod nitro;
 mod notices;
 pub(crate) mod page;
+pub(crate) mod parameters;
 mod payloads;
 pub(crate) mod public;
 pub(crate) mod session;
