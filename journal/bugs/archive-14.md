@@ -14,4 +14,12 @@
 
 **Open.** `a_source_from_before_tables_were_kept_fills_in_anothers_blob` shows what is not covered, and is marked. To take the source's word would let it cause a 404.
 
+**Proof that no design avoids it.** A follower has its chain's decision, which is a header's ID, and a source that it does not trust.
+
+1. In run A the source sends the blob's true table. Nobody has kept the columns or the manifest that lead from it to the header.
+2. In run B the blob lists one more payload, and the source leaves that out.
+3. Both tables come with a header's ID that the follower cannot open, so it cannot tell the two apart.
+
+To take the table gives a wrong 404 in B, so A keeps its gap. The data that would prove it no longer exists. A certified root would do, where settlement was running. 0cca2d5f had no settlement, so no slot of the marked history has one.
+
 **Found by.** A tester, on real processes.

@@ -21,4 +21,12 @@ them, as in the marked test, nothing can be fetched. Where somebody does, the op
 **Cost.** Each gateway downloads up to 22 Mbit/s more (derived: 32 MiB in 12 s), and custodians serve that. One more object for each blob
 with payloads.
 
+**Proof that no design avoids it.** This is for a blob that nobody has read in its hour, of a slot with no certified root.
+
+1. In run A the table lists digest h over other bytes, and the payload P with that digest was never published.
+2. In run B the table is the same, and the bytes are P, which is another rollup's.
+3. After the hour the gateway has the header, the table and its proof. The header commits to the bytes, but hides which they are from anybody who lacks them, and the gateway does not have P.
+
+So it cannot tell A from B, and a 404 is wrong in B. A witness who still has the bytes, or whom the gateway trusts, would decide it. Settlement's signers are such a witness: a certified root covers only true listings. That is not built. It would add their honesty to what a 404 assumes, and would cover only slots that were certified, which the marked history's is not.
+
 **Found by.** The review.

@@ -20,4 +20,12 @@ three slots later. The false record's own slot still needs the operator, as docs
 
 **Open.** The gateway cannot tell which of its client's two decisions is true, and to take the later would let a lie undo confirmed puts. `a_true_decision_is_taken_after_a_false_one` is marked.
 
+**Proof that no design avoids it.** A gateway cannot verify the chain's consensus. Only its client says what was decided, and votes do not: a chain may reject a blob that had enough of them.
+
+1. In run A the client says D1 of a slot, which is false, and later D2, which is true.
+2. In run B it says the same, but D1 is true and D2 is false. Puts were confirmed by D1 in between.
+3. The gateway's inputs are the same.
+
+To take D2 undoes confirmed puts in B, or denies them. To keep D1 is the bug in A. The only answer that is wrong in neither is to deny nothing and ask the operator, which is what it does. Other hosts do not decide it, since in either run they may share the faulty client or lie.
+
 **Found by.** The seeded histories. An independent check found that their excuses were too wide.

@@ -19,4 +19,12 @@ a gateway sees just what one on a late chain sees. So no design closes this with
 
 **Cost.** A false call makes a wrong 404 if the hosts that report lack the decision too.
 
+**Proof that no design avoids it.** This is for a client that never calls `/chain/v1/finality`, and a gateway that cannot put ([open-5](open-5.md) has the reason).
+
+1. In run A the chain decides each slot L late, for L over two slots. A get comes at t for a payload that was never put.
+2. In run B the chain decides at once, and the clients of the gateway and of its reporters pass each decision on L late. Another gateway, with a prompt client, confirms the payload just before t.
+3. Announcements, decisions and reports reach the gateway at the same times in both, until the decision on that put's slot comes, which is L after it was made.
+
+A 404 before then is wrong in B, so A cannot have one either. The two runs are the marked test and its twin. Unlike open-5, B is within the stated assumption, which bounds only the lag of announcements. Only a further input, the chain's word on its finality, tells them apart.
+
 **Found by.** The promise check.

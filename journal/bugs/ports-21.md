@@ -8,6 +8,8 @@
 
 **Not built.** Each waiting put needs a connection. To count those in the budget would allow about 2,000, which is half of the small puts that one blob holds (derived). The buffers are hyper's, which cannot be shrunk while a connection is open.
 
+**Tried.** With heads limited to 8 kB the marked test passes, at 38 MB, but only because its connections are closed. 4,000 with heads just under that limit took 140 MB (real, one run), which is about 27 kB each, and an upload still grows a buffer to 32 kB. The worst case would stay, so that was not kept.
+
 **Test.** `crowd_of_connections` in `tests/operator_cases` is expected to fail.
 
 **Found by.** The project's own checks.

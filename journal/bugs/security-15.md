@@ -36,4 +36,12 @@ It asks at most 256, so it gives none with over 426 validators, or about 405 if 
 
 **Open.** One named host that reports a slot far ahead stops Keccak 404s. To outvote it would let two lagging hosts hide a right one, which gives a wrong 404. `one_host_that_is_far_ahead_stops_no_404` is marked.
 
+**Proof that no design avoids it.** The assumption is that one reporting host is honest and current, and not that most are.
+
+1. In run A three hosts report. One lies, and says slot n + k. The other two, the gateway's client and its clock all say n, which is true.
+2. In run B the chain is at n + k, and that host is the honest one. The others, the client and the clock are k slots behind. A put was confirmed in slot n + k.
+3. The gateway's inputs are the same until its ledger has slot n + k.
+
+A 404 before then is wrong in B, so A cannot have one for k slots, and the liar chooses k. A host could be made to prove its report by the votes of slot n + k, but the gateway that is behind does not know that slot's validators or randomness, so it must wait for a report that it cannot check. A design can outvote the host only by assuming more, such as an honest majority of reporters or a clock that is less than k slots behind. Either turns B's 503 into a wrong 404.
+
 **Found by.** A tester.

@@ -12,4 +12,12 @@ Four validators of seven still cannot speak for the set, since all four may coll
 
 **Open.** Colluders who keep silent leave too few reports, and to accept fewer would let them cause a wrong 404. `the_honest_validators_alone_speak_for_a_set` is marked.
 
+**Proof that no design avoids it.** Let the colluders have up to a share c of the stake, where c is at least a half, and let no named host report.
+
+1. In run A the colluders keep silent. The honest validators, with 1 - c, report slot n, which is true.
+2. In run B those same validators are colluders, which 1 - c ≤ c allows, and the others are cut off from the gateway. The chain is at n + k, the gateway's client and clock are k slots behind, and a put was confirmed in slot n + k.
+3. The gateway's inputs are the same, with the same signatures.
+
+A 404 is wrong in B, so A cannot have one. This is [open-5](open-5.md)'s argument, with the one current host among the validators. Naming one honest host in `gateway.nodes` ends it.
+
 **Found by.** A tester.
