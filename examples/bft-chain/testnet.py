@@ -87,6 +87,8 @@ http.listen = "127.0.0.1:{self.port}"
 gateway.open = true
 gateway.enabled = {json.dumps(self.role == "node")}
 """)
+        if self.role == "node" and not (self.folder / "archive").exists():
+            subprocess.check_output([self.net.larkspur, "adopt-archive"], cwd=self.folder, stderr=subprocess.STDOUT)
         self._spawn("larkspur", self.net.larkspur, self.role, "--config", "node.toml")
 
     def start_chain(self, shared=".."):

@@ -10,25 +10,20 @@ A tester lost the last hour's puts in three restores without `data_dir`, with he
 
 **Cause.** Nothing that is left shows that the put was this gateway's. [archive-25](archive-25.md) copies the last hour whole, but knew only one sign of a loss: an own offer in the archive that the notes do not reach.
 
-**Fix.** There are three more signs, in `last_offer/lost_notes.rs`.
+**First fix.** Three more signs of a loss: a file's birth time, a stamp that named another archive, and an archive that seemed unattended. A snapshot of `data_dir`'s volume showed none of them, and the last caused [archive-48](archive-48.md).
 
-| Sign | It covers |
-|---|---|
-| The note `stamp` has another birth time than it says. No copy keeps that time, and `chown` does not alter it. The stamp is made anew after offers, so `rsync` over a live folder replaces it too. | Both folders restored from copies. |
-| The stamp names another archive. | A start before the restore. |
-| The notes are new, the archive has a put, and the gateway has to write a later record from well before its join. | A backup of bb811bb2, and a standby. |
+**Fix.** [Nothing detects a restore any more.](../restores-without-guesses.md) Puts are listed in a namespace of their archive's, and every start copies what the last hour's blobs list there, and in the namespaces of its log.
 
-**Open.** The gateway has the same inputs as one that was only down, or is new, in these cases:
+**What is left.** Three kinds of put can still be lost when both folders go back past them.
 
-- The put is over an hour old. The log then only warns that a backup may lack older puts.
-- `data_dir` goes back by a snapshot of its volume, which keeps birth times, or to a backup of bb811bb2, which has no stamp.
-- `data_dir` is lost, and the backup has no offer of this gateway. Either it has no put at all, or another gateway has filled its ledger first.
+| Put | Why | What covers it |
+|---|---|---|
+| Its hour ended before the start. | No design can save it: validators have dropped it, and both copies were destroyed. | The ledger has a gap from the backup on, which is reported. Sources give the bytes if they have them. |
+| It repeated another archive's put, and was confirmed from that listing. | No table names this archive. | The other archive has it. `archive.everything` for one start copies it. |
+| Its namespace was first used after the backup. | The restored log does not name it. | `archive.namespaces`, or `archive.everything` for one start. |
 
-To copy every blob of each downtime would cover the snapshots, but each restart would then archive other rollups' payloads for good. To copy the hour for every new gateway would cover the last case, at up to 10 GB for each that joins.
+The last two are a choice, and not a proven limit. The gateway's inputs are those of a run in which the payload was only another rollup's, so a design that saves them must copy every blob of the hour at every start, up to 10 GB each time (derived), or have each put listed twice.
 
-**Test.** `a_put_that_backups_of_both_folders_lack_is_saved_or_reported`, `a_backup_without_this_gateways_offers_loses_no_put_of_the_last_hour`, `a_copy_of_a_folder_is_told_from_the_original` and `no_history_with_restores_of_both_folders_and_many_lies_breaks_a_promise`.
-`a_put_that_snapshots_of_both_folders_lack_is_saved_or_reported` is marked.
-
-**Cost.** A move of `data_dir` to another volume, a change of archive, and a new gateway on an idle archive each copy up to an hour of blobs, which is 10 GB if all are full (derived). One more small file is synced in each slot with offers, beside the puts' own writes.
+**Test.** `a_put_that_snapshots_of_both_folders_lack_is_saved`, which failed before, `a_backup_without_this_gateways_offers_loses_no_put_of_the_last_hour`, `the_longest_puts_outlast_snapshots_of_both_folders`, `no_history_with_restores_of_both_folders_and_many_lies_breaks_a_promise`, and the case `archive_rolled_back`.
 
 **Found by.** Reading, and then a tester.

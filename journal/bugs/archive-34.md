@@ -4,8 +4,12 @@
 
 **Cause.** That backup has no identity, and a gateway with no notes draws a new one.
 
-**Open.** To derive the identity from the origin would make two upgraded archives with one first slot pass for each other, so puts could go to the wrong one. To know the backup by this gateway's receipts lost by argument: a foreign archive is repaired with the last hour's receipts, and would then pass at the next start. The present answer is a 503 that names the operator's step.
+**Fix.** [No gateway names an archive.](../restores-without-guesses.md#identity) Such a backup serves gets, and takes no put until the operator runs `adopt-archive`. That gives it the identity which `data_dir` knows, so the order of the starts no longer matters. If the command was first run for a gateway with no notes, it is run once more for one that has them.
 
-**Test.** `a_backup_from_before_identities_is_taken_after_a_newcomer`, which is marked.
+**Rejected.** To derive the identity from the origin would make two archives with one first slot pass for each other. To know the backup by this gateway's receipts lost by argument: a foreign archive is repaired with the last hour's receipts, and would then pass at the next start.
+
+**Test.** `a_backup_from_before_identities_is_taken_after_a_newcomer` and `a_backup_from_before_identities_takes_one_step`. Both now have the operator's step.
+
+**Cost.** An archive from before identities needs that command, where a lone gateway used to guess right.
 
 **Found by.** A tester, on real processes.

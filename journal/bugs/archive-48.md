@@ -4,14 +4,10 @@
 
 **Cause.** [archive-26](archive-26.md) took a record that a new gateway had to write, for a slot that began two slots before its join, as proof that no gateway was running. With late decisions every gateway writes such records.
 
-**Fix.** The slot must be older than the chain's lag explains. The lag is the least distance that this run has seen between the latest announced slot and the latest decided one. So a client that is slow to catch up delays the copy, and cannot prevent it.
+**First fix.** The slot had to be older than the chain's lag explained. On a chain that decides in epochs the lag varies, and the standby still copied the hour.
 
-**Open.** The lag may later be less than it was at the join, as on a chain that decides in epochs. The standby then still copies the hour. Decisions do not say when they were made, so that looks like a client that is catching up.
+**Fix.** [The guess is gone.](../restores-without-guesses.md) A start copies only what is listed in the archive's own namespaces and has no receipt.
 
-**Rejected.** To count only the decisions that come just after the join would let a slow client hide a lost put, which is worse than a needless copy (by argument).
-
-**Test.** `late_decisions_neither_feign_nor_hide_an_unattended_archive`, which failed before. `decisions_in_epochs_feign_no_unattended_archive` is marked.
-
-**Cost.** After a real loss, the copy begins only once the client has told a decision two slots past the first missing record.
+**Test.** `decisions_in_epochs_feign_no_unattended_archive`, which failed before, and `a_joiner_keeps_no_blob_whole_however_late_decisions_are`.
 
 **Found by.** A tester, on real processes.

@@ -41,7 +41,7 @@ check_served(flipped, own, "after a bit was flipped in every object")
 check_served(emptied, others, "after the archive was removed under its gateway")
 check_served(mirror, own | others, "by the mirror")
 check(emptied.health() == 206, "an archive that was removed counts as another one")
-next(emptied.data.glob("gateway/*/archive")).unlink()
+check(run("adopt-archive", "--config", "emptied.toml").returncode == 0, "until the operator adopts it")
 fleet.wait_until_ready([emptied])
 for gateway in gateways:
     mended, (status, health) = gateway.metric("gateway_mended_total"), call(gateway.port, "/health")

@@ -14,7 +14,7 @@ from internet import Server, Slots, Validator
 import by_hand
 from chain_client import Chain
 from fleet import Member, each
-from harness import LARKSPURD, about, call, check, folder, need, passed, start, wait_for
+from harness import LARKSPURD, about, call, check, folder, need, output, passed, start, wait_for
 from rollup import NEVER_PUT
 
 NO_IPV6 = r"""
@@ -53,6 +53,7 @@ slots = Slots(chain)
 gateway = Member("gateway", by_hand.configure_gateway("gateway", 2 * SIZE, [0], ""), "gateway")
 config, node_url = folder / "gateway.toml", "http://{}:{}".format(*nodes[0].port)
 config.write_text(config.read_text().replace("http://127.0.0.1:0", node_url))
+output("adopt-archive", "--config", config)
 gateway.process = start("gateway", LARKSPURD, "gateway", "--config", config, program=without_ipv6[0])
 wait_for("the gateway answers", gateway.health)
 chain.add(gateway.api)

@@ -25,6 +25,7 @@ for name, content in older["objects"].items():
 
 for name, location in ("folder", "archive"), ("bucket", "s3://bucket/archive"):
     gateway = Member(name, by_hand.configure_gateway(name, 6, [free_port()], f'location = "{location}"'), "gateway")
+    gateway.adopts_archive = False
     gateway.start()
     check_served(gateway, batches, f"from the {name}")
     check({call(gateway.port, f"/proof/{it}")[0] for it in batches} == {200}, "and each has a proof")

@@ -40,6 +40,7 @@ check_refused(BEGIN, "SignatureDoesNotMatch")
 
 # A store that is out of order at the start is tested when it is back.
 gateway, bucket.conditions = Member("gateway", port, "gateway"), "ignore"
+gateway.adopts_archive = False
 gateway.start()
 bucket.refusal = None
 wait_for("the gateway refuses its store later", lambda: "store is refused" in (folder / "gateway.log").read_text())

@@ -20,6 +20,11 @@ for route, method in routes:
     status, said = call(port, re.sub(r"{\w+}", "1", route) + "?unknown=1", b"x" if method == "post" else None)
     check(status == 400 and (b"`unknown`" in said or b"no such route" in said), f"{route} refuses it: {said!r}")
 
+for route, entry in re.findall(r"^  (/\S*):\n((?:    .*\n|\n)*)", document, re.MULTILINE):
+    for name in re.findall(r"name: (\w+),?\s+in: query", entry):
+        said = call(port, re.sub(r"{\w+}", "1", route) + f"?{name}=x")[1]
+        check(b"unknown query" not in said, f"{route} knows its documented `{name}`")
+
 status, answer = call(port, "/put?commitment_mode=standard", b"a batch")
 check((status, f"0x{answer.hex()}") == (200, commitment), "EigenDA's put is confirmed")
 for query in "commitment_mode=standard", "l1_inclusion_block_number=7", "":

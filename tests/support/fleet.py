@@ -14,7 +14,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import by_hand
 import chain_client
-from harness import LARKSPURD, about, call, folder, metric, output, start, wait_for
+from harness import LARKSPURD, about, call, folder, metric, output, run, start, wait_for
 
 
 class Member:
@@ -24,6 +24,8 @@ class Member:
         self.name, self.port, self.command = name, port, command
         self.data, self.process = folder / f"{name}.data", None
         self.archive = folder / f"{name}.archive"
+        # Whether its first start as a gateway is to be preceded by the operator's `adopt-archive`.
+        self.adopts_archive = True
         self.api = chain_client.Node(f"http://127.0.0.1:{port}", by_hand.secret)
 
     def add_config(self, text):
@@ -33,6 +35,10 @@ class Member:
 
     def start(self, **options):
         """Starts the process, and waits until it answers. The chain joins it at its next slot."""
+        config = folder / f"{self.name}.toml"
+        if self.adopts_archive and (self.command == "gateway" or "enabled = true" in config.read_text()):
+            self.adopts_archive = False
+            run("adopt-archive", "--config", config.name)
         self.process = start(self.name, self.command, "--config", f"{self.name}.toml", program=LARKSPURD, **options)
         while not self.health():
             if self.process.poll() is not None:

@@ -77,7 +77,7 @@ impl Gateway {
         patience: Duration,
     ) -> Self {
         let (state, ledger) = (ledger.state.clone(), Arc::new(ledger.with_key(builders.key())));
-        let keeper = Arc::new(Keeper::new(ledger.clone(), wanted.into()));
+        let keeper = Arc::new(Keeper::new(ledger.clone(), wanted.into(), clock.clone()));
         let (side, slot) = (network.side, network.timing.slot());
         let memory = Memory::new(side, slot, patience);
         let finder = Finder::new(ledger.clone(), keeper.clone(), clock.clone(), &memory);

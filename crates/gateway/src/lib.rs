@@ -34,7 +34,6 @@ mod readiness;
 mod refusal;
 mod repeats;
 pub mod retrieval;
-mod shared_work;
 mod ticket;
 mod trails;
 

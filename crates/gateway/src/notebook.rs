@@ -3,7 +3,6 @@
 //! | File, under `gateway/` and a name for the chain and the gateway's first key | Each line |
 //! |---|---|
 //! | `archive` | the identity of the gateway's archive, and then its origin and its reach |
-//! | `salvage` | when these notes were last found to have been lost |
 //! | `stamp` | what tells this very file from a copy, and then the identity of the archive |
 //! | `pace` | the machine's boot, when the most punctual announcement was due, and the uptime when it came |
 //! | `receipts/SLOT` | a receipt that the archive has had for that slot |

@@ -289,6 +289,9 @@ impl Gateway {
         };
         let ticket = ticket.map(|ticket| ticket.serial);
         let standing = Standing { is_urgent, last_large, after, ticket };
+        let namespace =
+            self.ledger.own().await.namespace_for(payload.namespace, payload.bytes.len());
+        let payload = &Payload { namespace, ..payload.clone() };
         let (mut unanswered, pause) = (Answer::Unsent, offer_again_after(self.network.timing));
         loop {
             match self.builders.offer(info, client, payload, standing).await {

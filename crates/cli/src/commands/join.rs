@@ -11,7 +11,7 @@ use larkspur_daemon::remote::Remote;
 use larkspur_devchain::ChainClient;
 use larkspur_lab::devnet::UNSHAPED_MBIT;
 use larkspur_node::operator::config::{Chain, Config, HTTP_PORT};
-use larkspur_node::operator::key;
+use larkspur_node::operator::{adopt_archive, key};
 use larkspur_sizing::holdable::Holdable;
 use larkspur_wire::{Contact, Keys, SecretKey};
 
@@ -49,6 +49,10 @@ pub fn run(arguments: Arguments) -> Outcome {
     File::create_new(&arguments.config)
         .and_then(|mut file| file.write_all(text.as_bytes()))
         .map_err(|error| Failure::bad_input(format!("{path}: {error}")))?;
+    if arguments.gateway || arguments.gateway_only {
+        let config = Config::load(&arguments.config).map_err(Failure::bad_input)?;
+        adopt_archive(&config).map_err(Failure::failed)?;
+    }
     match arguments.gateway_only {
         true => println!("Start the gateway with: larkspur gateway --config {path}"),
         false => println!("Enrolled. Start the node with: larkspur node --config {path}"),

@@ -1,5 +1,6 @@
 //! The subcommands, one to a file. Each has an `Arguments` type and a `run` function.
 
+mod adopt_archive;
 mod begin_ledger;
 mod doctor;
 mod follow;
@@ -33,6 +34,8 @@ pub enum Command {
     Gateway(node::Arguments),
     /// Say, once for each archive, from which slot on its gateways answer
     BeginLedger(begin_ledger::Arguments),
+    /// Make what lies at `archive.location` a gateway's own archive, even if it is empty
+    AdoptArchive(adopt_archive::Arguments),
     /// Check a node's configuration against the real world, and say what to change
     Doctor(doctor::Arguments),
     /// Check, offline, a proof that a payload was published
@@ -56,6 +59,7 @@ impl Command {
             Self::Builder(arguments) => node::run(arguments, run_builder, connect),
             Self::Gateway(arguments) => node::run(arguments, run_gateway, connect),
             Self::BeginLedger(arguments) => begin_ledger::run(arguments),
+            Self::AdoptArchive(arguments) => adopt_archive::run(arguments),
             Self::Doctor(arguments) => doctor::run(arguments),
             Self::Verify(arguments) => verify::run(arguments),
             Self::Settlement(command) => settlement::run(command),

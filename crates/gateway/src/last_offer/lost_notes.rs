@@ -1,13 +1,4 @@
-//! Noticing that the notes may lack receipts of puts that were confirmed into this archive.
-//!
-//! The archive may then be a backup that lacks those puts too, so the keeper salvages the last hour.
-//! There are four signs:
-//! - The archive has an offer of this gateway that the notes do not reach.
-//! - The notes are a copy, as their *stamp* shows: a file that says when it was itself made.
-//! - The stamp names another archive.
-//! - The notes are new, and the archive has puts, but no gateway was running on it.
-//!
-//! Invariant: a stamp is replaced only once the salvage that it calls for is noted durably.
+//! Noticing that the notes are a copy, by their *stamp*: a file that says when it was itself made.
 
 use std::io;
 use std::sync::atomic::Ordering;
@@ -46,32 +37,17 @@ impl Provenance {
 }
 
 impl Gateway {
-    /// Tells the keeper of each sign of lost notes, and keeps the stamp fresh, until it is dropped.
+    /// Reads the stamp, and keeps the stamp fresh, until it is dropped.
     pub(crate) async fn look_for_lost_notes(&self) {
         if !self.ledger.notebook.has_files() {
             return;
         }
-        let started = (self.clock)();
         let provenance = self.ledger.notebook.insist(Provenance::of).await;
         let is_original = matches!(provenance, Provenance::Original(_));
         self.last_offer.are_notes_original.store(is_original, Ordering::Relaxed);
-        // New notes get no stamp before this, since only then can an unattended archive show.
-        let joined = self.latest_start().await;
-        // This machine's clock may be behind, and so may its client.
-        let started = started.max(joined + self.network.timing.slot());
         self.recalled().await;
         self.last_offer_of_earlier_runs().await;
-        let are_lost = provenance == Provenance::Copied || self.unknown_offers_lapse().is_some();
-        self.keeper.salvage(are_lost.then_some(started)).await;
-        let look_at_archive = async {
-            if provenance == Provenance::New
-                && !are_lost
-                && self.keeper.was_unattended(joined).await
-            {
-                self.keeper.salvage(Some(started)).await;
-            }
-        };
-        tokio::join!(biased; look_at_archive, self.keep_stamping(provenance));
+        self.keep_stamping().await;
     }
 
     /// Replaces an original stamp by one that says the same, so that an older one which is copied into
@@ -85,28 +61,15 @@ impl Gateway {
         self.ledger.notebook.insist(renew).await;
     }
 
-    /// The start of the latest slot that has been announced, once there is one.
-    async fn latest_start(&self) -> Time {
-        self.state
-            .wait_for(|snapshot| Some(snapshot.schedule.slots.values().next_back()?.start))
-            .await
-    }
-
     /// Makes a new stamp whenever there have been offers, so that a restore which only replaces
     /// the files that have changed replaces it too.
-    async fn keep_stamping(&self, provenance: Provenance) {
-        let mut archive =
-            if let Provenance::Original(identity) = provenance { Some(identity) } else { None };
+    async fn keep_stamping(&self) {
         let mut stamped = None::<(u64, Time)>;
         loop {
             sleep(self.network.timing.slot() / 4).await;
             let Some(identity) = self.ledger.own_identity().await else { continue };
-            if archive.replace(identity).is_some_and(|earlier| earlier != identity) {
-                let now = (self.clock)().max(self.latest_start().await);
-                self.keeper.salvage(Some(now)).await;
-            }
             let due = Some((identity, *self.last_offer.written.lock().await));
-            if stamped != due && self.keeper.note_of_salvage().saved().await.is_ok() {
+            if stamped != due {
                 let stamp = move |files: &dyn Files| files.stamp(STAMP, &identity.to_string());
                 let _turn = self.last_offer.stamping.lock().await;
                 stamped = self.ledger.notebook.work_aside(stamp).await.ok().and(due);

@@ -4,6 +4,7 @@
 //! |---|---|---|
 //! | `identity` | a random number, which each gateway notes in its `data_dir` | `ledger/identity` |
 //! | `identities/N` | nothing: it has had that identity | `ledger/identity` |
+//! | `migrated` | nothing: what earlier versions stored has been taken in | `migration` |
 //! | `disputes/KEY` | the slots that the client of the gateway with that key disputes, each with its record | `ledger/disputes` |
 //! | `origin` | the slot at which the ledger begins, if that is not the chain's first | `keeper/watches` |
 //! | `reach` | the earlier slot back to which it has been filled since | `ledger/reach` |
@@ -64,9 +65,11 @@ use parking_lot::Mutex;
 use rangemap::RangeInclusiveSet;
 
 pub use self::annex::Annex;
+#[cfg(test)]
+pub(crate) use self::objects::checksum;
 pub(super) use self::receipt::Receipt;
 use super::record::{Evidence, Listing, Record};
-use crate::shared_work::SharedWork;
+use super::shared_work::SharedWork;
 use larkspur_objects::lane::{LARGE_REQUESTS_MAX, Lane, REQUESTS_MAX};
 use larkspur_objects::store::Store;
 
@@ -194,6 +197,11 @@ impl Archive {
     /// Every slot that has a record, sound or damaged, in any order.
     pub(super) fn recorded_slots(&self) -> impl Stream<Item = Result<u64>> {
         self.slots_in("slots")
+    }
+
+    /// The slot of every object in `blobs/`, in any order.
+    pub(super) fn slots_with_blobs(&self) -> impl Stream<Item = Result<u64>> {
+        self.slots_in("blobs")
     }
 
     /// The slot of every receipt, in any order.

@@ -195,10 +195,7 @@ impl Blob {
                     digests.extend(self.listing().digests_in(namespace));
                     owes_listings = true;
                 }
-                // Earlier versions kept nothing of a blob that lists nothing.
-                Receipt::All => {
-                    owes_listings |= self.ledger.decision(self.record.slot()).is_some();
-                }
+                Receipt::All => {}
                 Receipt::Table => owes_listings = true,
                 Receipt::Segment(number) => needed
                     .extend((number < self.segments.len()).then(|| self.listing().segment(number))),
@@ -210,12 +207,13 @@ impl Blob {
         let owed: Vec<_> = self.listing().table.entries().filter(|it| is_owed(it.0)).collect();
         let mut numbers: BTreeSet<_> =
             owed.iter().flat_map(|(_, bytes)| self.listing().segments_of(bytes)).collect();
-        // Earlier versions did not keep the table. That can be made up for only within the hour.
+        // A proof needs the table too. One that has no receipt yet can be had only within the hour.
         let is_noted = receipts.contains(&Receipt::Table);
         let is_apart = numbers.first().map_or(receipts.contains(&Receipt::All), |&first| first > 0);
         let needs_table = is_apart && self.ledger.decision(self.record.slot()).is_some();
         // That a namespace has nothing in a blob takes a proof too.
-        if (owes_listings || needs_table) && !self.segments.is_empty() {
+        owes_listings |= needs_table;
+        if owes_listings && !self.segments.is_empty() {
             needed.push(self.listing().start_columns());
         }
         numbers.extend(needed.iter().flat_map(|bytes| self.listing().segments_of(bytes)));
@@ -306,9 +304,9 @@ impl Blob {
         stream::iter(numbers).map(fetch).buffer_unordered(AT_ONCE / 2).try_collect().await
     }
 
-    /// Whether anything has had to be written to the archive.
-    pub fn has_written(&self) -> bool {
-        self.has_written.load(Ordering::Relaxed)
+    /// Whether anything has had to be written to the archive, other than a table that was not yet owed.
+    pub fn has_mended(&self) -> bool {
+        self.has_written.load(Ordering::Relaxed) && !self.is_table_noted.initialized()
     }
 
     /// Makes sure of segment `number`, or else of those of its columns that hold `needed` bytes.
@@ -345,7 +343,7 @@ impl Blob {
         let Some(mut evidence) = self.if_sound(|| archive.evidence(slot)).await? else {
             return self.write_evidence().await;
         };
-        // Two gateways may have written at once, and an earlier version checked no vote.
+        // Two gateways may have written at once, and each has been told other votes.
         if let Some(votes) = self.best_votes(&evidence).await
             && votes != evidence.accepted.votes
         {
@@ -377,10 +375,7 @@ impl Blob {
     where
         F: Future<Output = Result<T, ArchiveError>>,
     {
-        match self.ledger.archive.insist(read).await {
-            Err(error @ ArchiveError::Unreachable) => Err(error.into()),
-            object => Ok(object.ok()),
-        }
+        Ok(self.ledger.archive.if_there(read).await?)
     }
 
     async fn write_segment(&self, number: usize) -> Result<()> {

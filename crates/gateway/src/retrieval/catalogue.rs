@@ -37,8 +37,6 @@ pub(super) struct Catalogue {
     pub recent: BTreeMap<u64, Arc<Record>>,
     /// When the latest record was taken in.
     pub grown: Instant,
-    /// The oldest slot of the last hour whose record this run has had to write, and its start.
-    pub oldest_written: Option<(u64, Time)>,
     /// Records that the archive has yet to take. They help to find a payload, and never deny one.
     pub pending: BTreeMap<u64, Arc<Record>>,
     /// The slots on which this gateway's consensus client contradicts the ledger, each with the
@@ -65,7 +63,6 @@ impl Catalogue {
             index: Index::new(volume_slots),
             recent,
             grown: Instant::now(),
-            oldest_written: None,
             pending,
             disputed,
             has_earlier_disputes: false,

@@ -20,7 +20,7 @@ mod refusal;
 use std::collections::{BTreeSet, HashMap};
 use std::future::ready;
 use std::ops::Range;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -34,6 +34,7 @@ use larkspur_rollup::commitment::{Commitment, Place};
 use larkspur_rollup::proof::{Proof, TableColumns};
 use larkspur_runtime::compute::compute;
 use larkspur_wire::HeaderId;
+use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::OnceCell;
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -47,8 +48,8 @@ use super::index::Volume;
 use super::keeper::Keeper;
 use super::ledger::Ledger;
 use super::record::{Evidence, Listing, Record};
+use super::shared_work::SharedWork;
 use crate::memory::Memory;
-use crate::shared_work::SharedWork;
 use crate::{Clock, FINALITY_MAX};
 
 /// The memory for payloads that are being read or sent: three whole blobs of the full size, and small
@@ -170,7 +171,7 @@ impl Finder {
         };
         let (mut is_paced, mut horizon) = begin();
         // The search's own wait for the ledger must end first, or finality is never waited for.
-        let patience = PATIENCE.max((LEDGER_WAIT_SLOTS + 1) * self.ledger.timing().slot());
+        let patience = PATIENCE.max((LEDGER_WAIT_SLOTS + 1) * self.slot_gap());
         let outcome = loop {
             let outcome = timeout(patience, self.look(&query, &mut horizon)).await;
             match outcome.unwrap_or(Err(GetRefusal::Unread)) {
@@ -245,13 +246,19 @@ impl Finder {
         while horizon.reached(&catalogue.borrow_and_update()).is_none() {
             let grown = catalogue.borrow().grown;
             let delay = self.ledger.state.read(|snapshot| snapshot.finality.delay());
-            let give_up = (grown + LEDGER_WAIT_SLOTS * self.ledger.timing().slot() + delay)
+            let give_up = (grown + LEDGER_WAIT_SLOTS * self.slot_gap() + delay)
                 .min(query.asked + FINALITY_MAX);
             if timeout_at(give_up, horizon.news(&mut catalogue)).await.is_err() {
                 return false;
             }
         }
         true
+    }
+
+    /// The time between the chain's slots, which may be more than a slot's length. It says only how
+    /// long a get waits, and never how far the ledger must reach.
+    fn slot_gap(&self) -> Duration {
+        self.ledger.state.read(|snapshot| snapshot.schedule.pace())
     }
 
     /// Whether `slot` is before all the recent records that this gateway has taken in, and its client
@@ -280,7 +287,7 @@ impl Finder {
         mut refusal: GetRefusal,
     ) -> Result<Found> {
         let mut catalogue = self.ledger.catalogue.subscribe();
-        let give_up = Instant::now() + LEDGER_WAIT_SLOTS * self.ledger.timing().slot();
+        let give_up = Instant::now() + LEDGER_WAIT_SLOTS * self.slot_gap();
         let (mut tried, mut searched) = (BTreeSet::new(), BTreeSet::new());
         let revision = OnceCell::new();
         let may_hold = |slot: &u64| query.place.is_none_or(|place| place.slot == *slot);
@@ -397,8 +404,8 @@ impl Finder {
 
     /// The columns with the table, if the proof of the payload at `bytes` needs them.
     ///
-    /// A put that an earlier version archived may never have had them. Once no decision on it can
-    /// come, it gets the proof that it always had, which shows where its bytes are and no more.
+    /// The archive owes them only under a receipt. If a put has none for them and no decision on it
+    /// can come, it gets a proof that shows where its bytes are and no more.
     async fn read_table(
         &self,
         record: &Record,
@@ -434,7 +441,7 @@ impl Finder {
     }
 
     fn false_listings(&self) -> MutexGuard<'_, HashMap<(u64, Digest), HeaderId>> {
-        let mut listings = self.false_listings.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut listings = self.false_listings.lock();
         if listings.len() > FALSE_LISTINGS_MAX {
             listings.clear();
         }

@@ -10,28 +10,31 @@ mod checks;
 mod custody;
 mod facts;
 mod puts;
+mod recovery;
 mod rounds;
-mod salvage;
 mod watches;
 
-use std::collections::{BTreeMap, HashMap};
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use larkspur_rollup::bundle::Payload;
 use larkspur_rollup::commitment::Place;
-use larkspur_wire::Time;
+use parking_lot::{Mutex, MutexGuard};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use self::backlog::Backlog;
+use self::recovery::Recovery;
 use super::archive::Receipt;
 use super::blob::Blob;
 use super::custodians::ReadClass;
 use super::ledger::{IdentityError, Ledger};
+use super::migration;
 use super::receipts::Receipts;
 use super::record::Record;
 use super::wanted::Wanted;
+use crate::Clock;
 
 /// The pause after each slot of a round, and before anything that has failed is tried again.
 const PAUSE: Duration = Duration::from_secs(1);
@@ -76,6 +79,7 @@ pub struct ArchiveStatus {
 pub struct Keeper {
     ledger: Arc<Ledger>,
     wanted: Wanted,
+    clock: Clock,
     pub(super) receipts: Receipts,
     notes: Mutex<Notes>,
 }
@@ -90,17 +94,18 @@ struct Notes {
     mended: u64,
     missed: u64,
     backlog: Backlog,
-    /// The blobs of slots that began before this are copied whole.
-    salvages_until: Time,
+    /// The damaged slots that have been logged as past mending.
+    lost: BTreeSet<u64>,
+    recovery: Recovery,
     /// Whether listings fail, and a probe has shown whether all else does too.
     is_unlistable: bool,
 }
 
 impl Keeper {
-    /// A keeper of `ledger`'s archive. With `everything` it keeps other gateways' payloads too.
-    pub fn new(ledger: Arc<Ledger>, wanted: Wanted) -> Self {
+    /// A keeper of `ledger`'s archive. It keeps the payloads of others that are `wanted` too.
+    pub fn new(ledger: Arc<Ledger>, wanted: Wanted, clock: Clock) -> Self {
         let receipts = Receipts::new(ledger.notebook.clone());
-        Self { ledger, wanted, receipts, notes: Mutex::default() }
+        Self { ledger, wanted, clock, receipts, notes: Mutex::default() }
     }
 
     /// Waits for the ledger to settle `slot`, and archives `payload` from its blob. If the payload
@@ -208,7 +213,7 @@ impl Keeper {
             damaged_objects: self.ledger.archive.damaged_objects().len(),
             has_unread_notes,
             unsure_slots,
-            unarchived_slots: pending + count(Trouble::Uncopied),
+            unarchived_slots: pending + count(Trouble::Uncopied) + notes.recovery.lacking.len(),
             damaged_slots: count(Trouble::Damaged),
             mended: notes.mended,
             missed: notes.missed,
@@ -247,6 +252,8 @@ impl Keeper {
             self.check_last_hour(),
             self.check_history(skipped_share),
             self.audit_last_hour(),
+            self.recover(),
+            migration::run(&self.ledger),
             self.count_missed(),
             self.watch_backlog(),
         );
@@ -280,7 +287,7 @@ impl Keeper {
 
     /// Whether something of `slot` is wanted, and is not yet owed. If it is, the rounds look after it.
     async fn is_uncopied(&self, slot: u64) -> bool {
-        let wanted = self.wanted_of(slot);
+        let wanted = &self.wanted;
         let is_owed = |receipts| wanted.is_covered_by(&receipts);
         !wanted.receipts.is_empty() && !self.ledger.archive.receipts(slot).await.is_ok_and(is_owed)
     }
@@ -291,6 +298,6 @@ impl Keeper {
     }
 
     fn notes(&self) -> MutexGuard<'_, Notes> {
-        self.notes.lock().unwrap_or_else(PoisonError::into_inner)
+        self.notes.lock()
     }
 }

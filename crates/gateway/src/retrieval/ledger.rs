@@ -32,7 +32,7 @@ use larkspur_wire::{Certificate, Decision, Timing};
 use tokio::time::{sleep, timeout};
 
 pub use self::backfill::OLD_DECISIONS_MAX;
-pub use self::identity::IdentityError;
+pub use self::identity::{IdentityError, adopt};
 use super::archive::{Archive, ArchiveError, blocks_around};
 use super::catalogue::Catalogue;
 use super::custodians::{Custodians, ReadClass, Unread};
@@ -303,18 +303,10 @@ impl Ledger {
         let record = self.draft(decision).await?;
         room?;
         self.write_record(&record, is_given_up).await?;
-        // It is news once the record is taken in.
-        self.catalogue.send_if_modified(|catalogue| {
-            let written = (record.slot(), record.start);
-            catalogue.oldest_written =
-                Some(catalogue.oldest_written.unwrap_or(written).min(written));
-            false
-        });
         Ok(record)
     }
 
     async fn write_record(&self, record: &Record, is_given_up: bool) -> Result<(), Unentered> {
-        self.name_if_new().await?;
         if record.blob.is_some() {
             self.note_if_late(record).await?;
         }
@@ -396,6 +388,16 @@ impl Ledger {
     /// The last slot whose hour is known to be over.
     pub(super) fn expired(&self) -> Option<u64> {
         self.state.read(|snapshot| snapshot.decisions.expired())
+    }
+
+    /// Whether `slot` is before all the decisions that the client has given or will be asked for. Just
+    /// after a start, one that has no decision may still be in custody.
+    pub(super) fn is_past_custody(&self, slot: u64) -> bool {
+        self.state.read(|snapshot| {
+            let first = snapshot.decisions.iter().next().map(|first| first.info.slot);
+            Some(slot) <= snapshot.decisions.expired()
+                || (Some(slot) < first && snapshot.missing_decisions().next().is_none())
+        })
     }
 
     /// The chain's decision on `slot`, if that is of the last hour.

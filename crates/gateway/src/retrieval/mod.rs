@@ -6,6 +6,8 @@
 //!
 //! | Module | What it does |
 //! |---|---|
+//! | `shared_work` | lets callers share one read |
+//! | `own` | names the namespace of an archive's own puts |
 //! | `informants` | chooses among the lists of peers |
 //! | `custodians` | runs the protocol's readers, and remembers what they have just read |
 //! | `record` | what is remembered of a slot, and its encoding |
@@ -16,6 +18,7 @@
 //! | `catalogue` | knows which slots have their record |
 //! | `pace` | remembers the most punctual announcement |
 //! | `ledger` | turns each decision into a record, unless it contradicts one, and closes old gaps |
+//! | `migration` | takes in what earlier versions stored |
 //! | `blob` | copies parts of a blob from the custodians to the archive |
 //! | `receipts` | keeps a copy of the receipts outside the archive |
 //! | `wanted` | says which of others' payloads are kept |
@@ -37,9 +40,12 @@ pub mod index;
 mod informants;
 pub mod keeper;
 pub mod ledger;
+mod migration;
+pub mod own;
 mod pace;
 mod parts;
 mod receipts;
 mod record;
+mod shared_work;
 pub mod sources;
 pub mod wanted;

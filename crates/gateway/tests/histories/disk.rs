@@ -13,6 +13,8 @@ use rand::rngs::StdRng;
 use tokio::time::{Instant, sleep};
 
 use super::Bug;
+use super::chain::NETWORK;
+use crate::retrieval::archive::checksum;
 use larkspur_objects::lane::allowance;
 use larkspur_objects::store::{Failure, Store};
 
@@ -57,9 +59,21 @@ pub struct Contents {
     rng: StdRng,
 }
 
+/// The objects that a command leaves in an empty store, if it draws this `identity`.
+pub fn new_archive(identity: u64) -> BTreeMap<String, Bytes> {
+    let object = |(name, content): (String, &[u8])| {
+        let path = format!("{}/{name}", hex::encode(NETWORK.chain));
+        let object = [content, &checksum(&path, content)].concat().into();
+        (path, object)
+    };
+    let bytes = identity.to_le_bytes();
+    [("identity".into(), &bytes[..]), (format!("identities/{identity}"), &[])].map(object).into()
+}
+
 impl Disk {
-    pub fn new(rng: StdRng, bug: Option<Bug>) -> Arc<Self> {
-        let (objects, condition) = (BTreeMap::new(), Condition::Sound);
+    /// A store with an archive that has nothing but its identity.
+    pub fn new(mut rng: StdRng, bug: Option<Bug>) -> Arc<Self> {
+        let (objects, condition) = (new_archive(rng.random()), Condition::Sound);
         let (unreadable, volatile, synced, records, written) = Default::default();
         Arc::new(Self(Mutex::new(Contents {
             objects,

@@ -20,6 +20,7 @@ mod puts;
 mod readiness;
 mod sources;
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -42,7 +43,7 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use super::chain::{Chain, NETWORK};
-use super::disk::{Condition, Disk};
+use super::disk::{Condition, Disk, new_archive};
 use super::process::tell;
 use super::reporters::{self, Reporter};
 use crate::notebook::{Memory, Notebook};
@@ -285,6 +286,9 @@ impl Shelf {
     fn beside(notebook: Notebook) -> Arc<Self> {
         let (disk, (unreadable, marked, listing_time)) =
             (Disk::new(StdRng::seed_from_u64(0), None), Default::default());
+        thread_local!(static SHELVES: Cell<u64> = const { Cell::new(0) });
+        SHELVES.set(SHELVES.get() + 1);
+        disk.lock().objects = new_archive(SHELVES.get());
         Arc::new(Self {
             disk,
             unreadable,

@@ -23,7 +23,7 @@ use super::chain::{Chain, NETWORK};
 use super::disk::{Condition, Disk};
 use super::process::{Faults, Host, Process, tell};
 use super::{Broken, Bug, Outcome};
-use crate::notebook::{Files, Memory, Notebook};
+use crate::notebook::{Memory, Notebook};
 use crate::retrieval::archive::Archive;
 use crate::retrieval::finder::GetRefusal;
 use crate::{Client, Gateway, PutRefusal};

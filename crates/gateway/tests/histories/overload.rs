@@ -81,8 +81,9 @@ impl Builders for OfferPort {
     }
 }
 
-fn gateway(chain: &Arc<Chain>, network: Network, number: u8) -> Gateway {
+async fn gateway(chain: &Arc<Chain>, network: Network, number: u8) -> Gateway {
     let archive = Archive::new(Arc::new(InMemory::new()), network);
+    archive.name_if_new().await.unwrap();
     let ledger = Ledger::new(archive, NodeState::default(), chain.clone(), SLOTS.into());
     ledger.state.clone().input(chain.now(), &Input::Joined(Vec::new()));
     let (port, world) = (OfferPort(chain.clone(), Party::Key([number; 32])), chain.clone());
@@ -182,7 +183,8 @@ async fn run_late<const N: usize>(
     let network = Network { side: Side::new(2 * Side::MIN.get()).unwrap(), ..NETWORK };
     assert_eq!(network.side.capacity_bytes(), BLOB);
     let chain = Chain::of(network, None);
-    let gateways = (0..gateways).map(|number| gateway(&chain, network, number)).collect();
+    let gateways = (0..gateways).map(|number| gateway(&chain, network, number));
+    let gateways = futures_util::future::join_all(gateways).await;
     let bench = Arc::new(Bench { chain, gateways, outcomes: vec![Outcome::default(); N].into() });
     // Dropping the set ends these tasks.
     let mut tasks = JoinSet::new();

@@ -19,7 +19,7 @@ fn known_to(route: &str) -> &'static [&'static str] {
         "/v1/puts/{id}" | "/v1/puts/{id}/retry" => &["namespace"],
         "/v1/namespaces/{namespace}/stream" => &["from"],
         "/v1/settlement/terms/{term}" => &["newest"],
-        "/v1/settlement/proofs/{commitment}" => &["slot", "offset"],
+        "/v1/settlement/proofs/{commitment}" => &["slot", "root", "offset"],
         "/chain/v1/events" => &["topics"],
         "/chain/v1/shares" => &["from", "wait_ms"],
         _ => &[],

@@ -2,10 +2,12 @@
 
 use std::time::Duration;
 
+use larkspur_gateway::notebook::Notebook;
 use larkspur_gateway::retrieval::archive::Archive;
 use larkspur_gateway::retrieval::custodians::read_mbit_min;
-use larkspur_gateway::retrieval::ledger::Boot;
+use larkspur_gateway::retrieval::ledger::{Boot, IdentityError, adopt};
 use larkspur_objects::location;
+use larkspur_wire::{Keys, Network, PublicKey, SecretKey};
 use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::Handle;
 use tokio::task::block_in_place;
@@ -22,6 +24,14 @@ pub(super) fn open(config: &Config) -> Result<Archive, InvalidSetting> {
         .map_err(|error| InvalidSetting::new("archive.location", error))?;
     tracing::info!(location = config.archive.location, "the archive is open");
     Ok(Archive::new(store, config.network.into()))
+}
+
+/// The notes of the gateway with `key`.
+pub(super) fn notebook(config: &Config, key: PublicKey) -> Result<Notebook, InvalidSetting> {
+    // A gateway that is no validator does not mark its folder, which may have served another key.
+    let [chain, key] = [Network::from(config.network).chain, key.0].map(|id| hex::encode(&id[..8]));
+    let folder = config.data_dir.join("gateway").join(format!("{chain}-{key}"));
+    Notebook::in_folder(folder).map_err(|error| InvalidSetting::new("data_dir", error))
 }
 
 /// The rate of a gateway's reads, unless the blobs that it must read would leave custody first.
@@ -55,6 +65,25 @@ pub(super) fn test(archive: &Archive) -> Result<(), InvalidSetting> {
 pub fn begin_ledger(config: &Config, first_slot: u64) -> Result<(), RunError> {
     let (archive, runtime) = (open(config)?, tokio::runtime::Runtime::new()?);
     Ok(runtime.block_on(archive.begin(first_slot)).map_err(std::io::Error::other)?)
+}
+
+/// Makes the archive that `config` names its gateway's own, whether or not that is running.
+pub fn adopt_archive(config: &Config) -> Result<(), RunError> {
+    let (archive, runtime) = (open(config)?, tokio::runtime::Runtime::new()?);
+    let notebook = match config.data_dir.join("gateway").try_exists()? {
+        true => notebook(config, SecretKey::from_seed(&config.read_key()?).public())?,
+        false => Notebook::default(),
+    };
+    runtime.block_on(adopt(&archive, &notebook)).map_err(|error| match error {
+        IdentityError::Archive(error) => {
+            InvalidSetting::new("archive.location", archive.explain(error))
+        }
+        _ => InvalidSetting::new(
+            "data_dir",
+            "the note `gateway/*/archive` cannot be read or removed",
+        ),
+    })?;
+    Ok(())
 }
 
 #[cfg(test)]

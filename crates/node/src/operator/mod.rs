@@ -33,7 +33,7 @@ mod taken;
 mod twin;
 mod versions;
 
-pub use self::archive::begin_ledger;
+pub use self::archive::{adopt_archive, begin_ledger};
 pub use self::chain_feed::{ChainFeed, History, Settling};
 pub use self::checkup::examine;
 pub use self::config::Config;

@@ -40,6 +40,7 @@ async fn a_source_that_is_down_for_a_day_is_waited_for() {
         let store = location::open(folder.path().to_str().unwrap(), "data".as_ref()).unwrap();
         let sources = Sources::new(&from_json::<Vec<_>>(urls.as_bytes()).unwrap()).unwrap();
         let archive = Archive::new(store, desk.network);
+        archive.name_if_new().await.unwrap();
         let ledger = Ledger::new(archive, desk.state.clone(), Arc::new(NoCustodians), 16)
             .with_sources(sources, 0);
         let (builders, clock) = (Arc::new(OfferPorts::new(&[1; 32])), Arc::new(system_time));

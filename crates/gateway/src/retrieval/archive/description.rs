@@ -1,6 +1,6 @@
 //! What an archive says of itself: which one it is, and for which slots its ledger answers.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::future::ready;
 use std::sync::atomic::Ordering;
 
@@ -23,6 +23,28 @@ impl Archive {
             Err(ArchiveError::Damaged) => self.identity().await,
             kept => kept.map(|()| identity),
         }
+    }
+
+    /// Gives the archive a new identity, unless it has a sound one. Returns the one that it now has.
+    pub async fn name_if_new(&self) -> Result<u64> {
+        match self.if_there(|| self.decode("identity", |input| input.u64())).await? {
+            Some(identity) => Ok(identity),
+            None => self.name(self.draw()).await,
+        }
+    }
+
+    /// Every identity of which it has the mark.
+    pub(in crate::retrieval) async fn identities(&self) -> Result<BTreeSet<u64>> {
+        self.list("identities", |name| name.parse::<u64>().ok()).try_collect().await
+    }
+
+    /// Whether the [migration](crate::retrieval::migration) has been through it.
+    pub(in crate::retrieval) async fn is_migrated(&self) -> Result<bool> {
+        Ok(self.if_there(|| self.read("migrated")).await?.is_some())
+    }
+
+    pub(in crate::retrieval) async fn note_migrated(&self) -> Result<()> {
+        self.write("migrated", &[]).await
     }
 
     /// Reads the *mark* which shows that this archive has had `identity`. The mark is its name, so
@@ -63,21 +85,15 @@ impl Archive {
 
     /// Declares, once and for all, that the ledger need answer for no slot before `first_slot`.
     pub async fn begin(&self, first_slot: u64) -> Result<(), Failure> {
-        let failed = |error| match error {
-            ArchiveError::Unreachable => self.refusal().unwrap_or_else(|| self.cause()),
-            error => error.to_string(),
-        };
+        let failed = |error| self.explain(error);
         self.test_store().await.map_err(failed)?;
         let confirmed = self.slots_with_puts();
         let earlier =
-            self.slots_in("blobs").chain(confirmed).try_filter(|slot| ready(*slot < first_slot));
+            self.slots_with_blobs().chain(confirmed).try_filter(|slot| ready(*slot < first_slot));
         if let Some(slot) = Box::pin(earlier).try_next().await.map_err(failed)? {
             return Err(format!("the archive has payloads of slot {slot}, which is earlier").into());
         }
-        // With an origin and no identity, a new archive could pass for an old backup of another.
-        if self.origin().await == Err(ArchiveError::Missing) {
-            self.name(self.draw()).await.map_err(failed)?;
-        }
+        self.name_if_new().await.map_err(failed)?;
         if self.write_once("origin", &first_slot.to_le_bytes()).await.map_err(failed)? {
             return Ok(());
         }

@@ -132,6 +132,14 @@ impl Archive {
         }
     }
 
+    /// What an operator should be told of `error`.
+    pub fn explain(&self, error: ArchiveError) -> String {
+        match error {
+            ArchiveError::Unreachable => self.refusal().unwrap_or_else(|| self.cause()),
+            error => error.to_string(),
+        }
+    }
+
     /// What the store said of the latest failure.
     pub(super) fn cause(&self) -> String {
         let listing = self.listing_failure.lock().clone();

@@ -29,6 +29,20 @@ impl Archive {
         Err(ArchiveError::Unreadable)
     }
 
+    /// Does `read`, and turns an object that is missing, damaged or unreadable into `None`.
+    pub(in crate::retrieval) async fn if_there<T, F>(
+        &self,
+        read: impl Fn() -> F,
+    ) -> Result<Option<T>>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        match self.insist(read).await {
+            Err(error @ ArchiveError::Unreachable) => Err(error),
+            object => Ok(object.ok()),
+        }
+    }
+
     pub(super) async fn decode<T>(
         &self,
         name: &str,
@@ -178,7 +192,7 @@ impl Archive {
     }
 }
 
-pub(super) fn checksum(path: &str, content: &[u8]) -> [u8; blake3::OUT_LEN] {
+pub(crate) fn checksum(path: &str, content: &[u8]) -> [u8; blake3::OUT_LEN] {
     let key = blake3::derive_key("larkspur archive v1", path.as_bytes());
     blake3::keyed_hash(&key, content).into()
 }

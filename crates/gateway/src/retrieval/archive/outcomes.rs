@@ -214,20 +214,6 @@ impl Archive {
             [&trail.unseen.to_le_bytes()[..], &trail.lapses.0.to_le_bytes(), &trail.builder.0];
         self.write(&format!("puts/offered/{}", hex::encode(key.0)), &content.concat()).await
     }
-
-    /// Does `read`, and gives `None` for an object that a working store has not kept.
-    pub(in crate::retrieval) async fn if_there<T, F>(
-        &self,
-        read: impl Fn() -> F,
-    ) -> Result<Option<T>>
-    where
-        F: Future<Output = Result<T>>,
-    {
-        match self.insist(read).await {
-            Err(error @ ArchiveError::Unreachable) => Err(error),
-            object => Ok(object.ok()),
-        }
-    }
 }
 
 fn name(kind: &str, id: PutId) -> String {

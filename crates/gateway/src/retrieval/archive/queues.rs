@@ -84,18 +84,6 @@ impl Queue<'_> {
         }))
     }
 
-    /// Whether any cell is in use, or cannot be read.
-    pub async fn may_have_files(&self) -> Result<bool> {
-        for cell in 0..self.cells().await? {
-            match self.label(cell).await {
-                Ok(None) => {}
-                Ok(Some(_)) | Err(ArchiveError::Unreadable) => return Ok(true),
-                Err(error) => return Err(error),
-            }
-        }
-        Ok(false)
-    }
-
     /// Tells whether it took one try. Otherwise the write may yet happen again.
     pub async fn put_label(&self, cell: u64, label: Option<&Label>) -> Result<bool> {
         let text = label.map(|label| format!("{} {}", label.length, label.file));

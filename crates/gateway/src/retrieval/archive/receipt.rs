@@ -73,10 +73,6 @@ impl Archive {
         })
     }
 
-    pub(in crate::retrieval) async fn has_put_before(&self, end: u64) -> Result<bool> {
-        self.slots_with_puts().try_any(|slot| std::future::ready(slot < end)).await
-    }
-
     /// Whether there is this `receipt`. It takes no listing.
     pub(in crate::retrieval) async fn has_receipt(
         &self,

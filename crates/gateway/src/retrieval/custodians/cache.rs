@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::{Custodians, Excerpt, ReadClass, Unread};
-use crate::shared_work::SharedWork;
+use crate::retrieval::shared_work::SharedWork;
 
 /// How many full blobs are kept, and for how many slots.
 const BLOBS_KEPT: u32 = 2;

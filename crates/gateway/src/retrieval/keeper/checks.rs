@@ -23,8 +23,8 @@ impl Keeper {
         if !is_mendable && self.ledger.recall_identity().await.is_err() {
             return None;
         }
-        let mut trouble = Trouble::Damaged;
-        let wanted = if is_mendable { self.wanted_of(slot) } else { Wanted::default() };
+        let (mut trouble, was_past_custody) = (Trouble::Damaged, self.ledger.is_past_custody(slot));
+        let wanted = if is_mendable { self.wanted.clone() } else { Wanted::default() };
         let outcome = self.restore(slot, &wanted, &mut trouble).await;
         let mark = format!("damaged/{slot}");
         match &outcome {
@@ -32,8 +32,11 @@ impl Keeper {
             Err(error) => {
                 let before = self.notes().troubles.insert(slot, trouble);
                 if before != Some(trouble) && trouble == Trouble::Damaged {
-                    tracing::error!(slot, %error, "the archive is damaged, and cannot be mended");
+                    tracing::info!(slot, %error, "the archive is damaged, and mending has begun");
                     self.ledger.notebook.append(mark, String::new()).in_background();
+                }
+                if was_past_custody && self.notes().lost.insert(slot) {
+                    tracing::error!(slot, %error, "the archive is damaged, and cannot be mended");
                 }
                 // The archive's receipts now show the loss, and an operator may give it up there.
                 if Some(slot) <= self.ledger.expired() && !self.ledger.archive.is_unlistable() {
@@ -42,6 +45,7 @@ impl Keeper {
             }
             Ok(_) => {
                 self.set_doubted(slot, false);
+                self.notes().lost.remove(&slot);
                 let before = self.notes().troubles.remove(&slot);
                 if before.is_some_and(|it| it != Trouble::Suspect) {
                     self.ledger.notebook.remove(mark).in_background();
@@ -93,7 +97,7 @@ impl Keeper {
                 .await?;
         }
         let Some(record) = record? else { return Ok(None) };
-        // Earlier versions left that out. Nothing depends on it that a full store should hold up.
+        // Nothing depends on that which a full store should hold up.
         _ = archive.note_skips(&record).await;
         let Some(listing) = &record.blob else {
             _ = self.ledger.note_vacant(slot).await;
@@ -103,10 +107,7 @@ impl Keeper {
         let facts = self.restore_facts(&record, listing, !owed.is_empty()).await;
         let blob = Blob::new(self.ledger.clone(), record.clone(), ReadClass::Background);
         let bytes = blob.restore(&owed).await;
-        // Earlier versions kept nothing of a blob that lists nothing, and so had no receipt for its table.
-        let was_never_kept =
-            owed == [Receipt::All].into() && listing.table.entries().next().is_none();
-        if bytes.is_ok() && ((blob.has_written() && !was_never_kept) || had_lost_receipts) {
+        if bytes.is_ok() && (blob.has_mended() || had_lost_receipts) {
             self.note_mended(slot);
         }
         if wants_all && !wanted.is_covered_by(&owed) {
@@ -127,9 +128,6 @@ impl Keeper {
             sleep(Duration::from_secs_f64(bytes as f64 / CHECKED_BYTES_PER_S)).await;
         }
         self.ledger.keep_indexed(&record).await?;
-        if owed.is_empty() && Some(slot) <= self.ledger.expired() {
-            self.adopt_segments(&record).await?;
-        }
         facts.map(|()| Some(record))
     }
 

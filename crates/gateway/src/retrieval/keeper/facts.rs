@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use super::Keeper;
-use crate::retrieval::archive::{ArchiveError, Receipt};
+use crate::retrieval::archive::ArchiveError;
 use crate::retrieval::blob::CopyError;
 use crate::retrieval::custodians::ReadClass;
 use crate::retrieval::record::{Listing, Record};
@@ -97,20 +97,6 @@ impl Keeper {
             }
             Fact::Table => self.ledger.remake_table(record).await?,
             Fact::Audit => self.open(record, ReadClass::Background).audit().await?,
-        }
-        Ok(())
-    }
-
-    /// Gives receipts to the sound segments of an old `slot` that has none, as earlier versions left
-    /// those that they fetched. A damaged one may have been given up, and is mended only if it can be.
-    pub(super) async fn adopt_segments(&self, record: &Arc<Record>) -> Result<(), ArchiveError> {
-        let (archive, slot) = (&self.ledger.archive, record.slot());
-        let numbers = archive.segments(slot).await?;
-        let table = numbers.contains(&0).then_some(Receipt::Table);
-        for receipt in Vec::from_iter(numbers.into_iter().map(Receipt::Segment).chain(table)) {
-            if self.open(record, ReadClass::Background).restore(&[receipt].into()).await.is_ok() {
-                archive.put_receipt(slot, receipt).await?;
-            }
         }
         Ok(())
     }

@@ -28,10 +28,6 @@ impl Ledger {
         self
     }
 
-    pub(super) fn key(&self) -> Option<PublicKey> {
-        self.archived_disputes.key
-    }
-
     /// Notes that the client contradicts the ledger on `slot`, unless it has also agreed with it.
     pub(super) async fn dispute(&self, slot: u64, contradiction: &Contradiction) {
         let (Contradiction::Ledger(record) | Contradiction::Decision(record)) = *contradiction;

@@ -1,35 +1,34 @@
-//! Whether the archive is the one that this gateway's `data_dir` has known.
+//! Whether the archive is this gateway's own.
 //!
-//! A volume that is not mounted, or a mistyped location, looks like a new archive. Such a *foreign*
-//! archive is still filled and repaired, since the true one may be lost. But no put is confirmed into
-//! it, and no payload is denied by it, until the operator removes the note `archive` from `data_dir`.
+//! A volume that is not mounted, or a mistyped location, looks like a new archive. So only an
+//! operator's command gives an archive its identity, and a gateway notes in `data_dir` the first that it
+//! sees. An archive with no identity, or without the mark of the noted one, is *foreign*. It takes no
+//! put and denies no payload. The last hour is still copied into it, since the true one may be lost.
 //!
-//! Invariant: a new archive gets an identity of its own before it gets an origin or a record. So one
-//! that has those and no identity has lost just that, or is a backup from before there were any.
-//!
-//! A gateway with no notes gives a new identity to an archive that has lost its own. The others still
-//! know that archive by the mark of the old one.
+//! Invariant: the identity that a run has taken for its own never changes.
 
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
-use futures_util::TryStreamExt;
 use tokio::sync::Mutex;
+use tokio::time::sleep;
 
 use super::Ledger;
-use crate::notebook::{Files, STAMP};
-use crate::retrieval::archive::ArchiveError;
+use crate::notebook::Notebook;
+use crate::retrieval::archive::{Archive, ArchiveError};
+use crate::retrieval::own::Own;
 
 const NOTE: &str = "archive";
-/// Stands for the archive of a note that is damaged.
-const UNNAMED: Known = Known { identity: 0, origin: None, reach: None, is_stray: false };
+const RETRY_AFTER: Duration = Duration::from_millis(250);
 
 /// Why nothing may be confirmed into an archive, or denied by it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "each variant has its message")]
 pub enum IdentityError {
     #[error(
-        "`archive.location` is not the archive that this gateway has used. Mount or restore that \
-         one, or stop the gateway and remove `gateway/*/archive` from `data_dir` to go on with this one"
+        "`archive.location` is not this gateway's archive. Mount or restore that one, or run \
+         `larkspurd adopt-archive` to go on with this one"
     )]
     Foreign,
     #[error("this gateway has yet to read its notes in `data_dir`; its log says why")]
@@ -43,19 +42,14 @@ pub enum IdentityError {
 pub(super) struct Identity {
     /// How many checks have begun.
     begun: AtomicU64,
-    /// Whether one has ended, other than for want of the store.
-    has_looked: AtomicBool,
-    has_passed: AtomicBool,
+    /// The identity that this run has taken for its own.
+    accepted: OnceLock<u64>,
     state: Mutex<State>,
 }
 
 #[derive(Default)]
 struct State {
     known: Option<Known>,
-    /// What the note in `data_dir` says.
-    noted: Option<Known>,
-    /// The identity that this run has last taken for its own.
-    accepted: Option<u64>,
     /// The number and the outcome of the latest check.
     latest: Option<(u64, Result<(), IdentityError>)>,
 }
@@ -67,32 +61,44 @@ struct Known {
     origin: Option<u64>,
     /// The slot back to which its ledger has been filled. A backup may not go back as far.
     reach: Option<u64>,
-    /// Whether this is an empty one that stood in for the gateway's own, whose identity was never noted.
-    is_stray: bool,
 }
 
 impl Known {
     fn parse(text: &str) -> Option<Self> {
         let (identity, slots) = text.split_once('\n')?;
         let [origin, reach] = [0, 1].map(|line| slots.lines().nth(line)?.parse().ok());
-        let (is_stray, identity) =
-            (identity.starts_with("not "), identity.trim_start_matches("not "));
-        Some(Self { identity: identity.parse().ok()?, origin, reach, is_stray })
+        Some(Self { identity: identity.parse().ok()?, origin, reach })
     }
 
     fn text(self) -> String {
-        let not = if self.is_stray { "not " } else { "" };
         let [origin, reach] = [self.origin, self.reach]
             .map(|slot| slot.map_or(String::new(), |slot| slot.to_string()));
-        format!("{not}{}\n{origin}\n{reach}", self.identity)
+        format!("{}\n{origin}\n{reach}", self.identity)
     }
+}
+
+/// Makes `archive` the own archive of the gateway with this `notebook`, which may be running.
+///
+/// The archive gets the identity that the gateway knows, so that its puts are still found in the last
+/// hour's blobs. Only an operator may ask for this.
+pub async fn adopt(archive: &Archive, notebook: &Notebook) -> Result<(), IdentityError> {
+    let text = notebook.read(NOTE.into()).await.map_err(|_| IdentityError::NoteUnread)?;
+    let known = Known::parse(&text);
+    match known {
+        Some(known) => archive.name(known.identity).await?,
+        None => archive.name_if_new().await?,
+    };
+    if known.is_none() && !text.is_empty() {
+        notebook.remove(NOTE.into()).saved().await.map_err(|_| IdentityError::NoteUnread)?;
+    }
+    Ok(())
 }
 
 impl Ledger {
     /// Succeeds if the archive is this gateway's own, by a read that begins after this call. Callers
     /// that wait together share one.
     pub async fn check_identity(&self) -> Result<(), IdentityError> {
-        let Identity { begun, has_looked, has_passed, state } = &self.identity;
+        let Identity { begun, state, .. } = &self.identity;
         let earlier = begun.load(Ordering::SeqCst);
         let mut state = state.lock().await;
         if let Some((_, outcome)) = state.latest.filter(|(number, _)| *number >= earlier) {
@@ -101,8 +107,6 @@ impl Ledger {
         let number = begun.fetch_add(1, Ordering::SeqCst);
         let outcome = Box::pin(self.identify(&mut state)).await;
         state.latest = Some((number, outcome));
-        has_looked.fetch_or(!matches!(outcome, Err(IdentityError::Archive(_))), Ordering::SeqCst);
-        has_passed.fetch_or(outcome.is_ok(), Ordering::SeqCst);
         match outcome {
             Ok(()) if self.archive.set_foreign(false) => {
                 tracing::info!("the archive is in use again")
@@ -117,20 +121,22 @@ impl Ledger {
 
     /// The same, but the last check that the store answered will do. What is in memory rests on that one.
     pub(in crate::retrieval) async fn recall_identity(&self) -> Result<(), IdentityError> {
-        match self.identity.has_passed.load(Ordering::SeqCst) && !self.archive.is_foreign() {
+        match self.identity.accepted.get().is_some() && !self.archive.is_foreign() {
             true => Ok(()),
             false => self.check_identity().await,
         }
     }
 
-    /// Makes sure that a new archive has its identity, before a record is written to it.
-    pub(super) async fn name_if_new(&self) -> Result<(), ArchiveError> {
-        if !self.identity.has_looked.load(Ordering::SeqCst)
-            && let Err(IdentityError::Archive(error)) = self.check_identity().await
-        {
-            return Err(error);
+    /// Waits until the archive has once been seen to be this gateway's own.
+    pub async fn own(&self) -> Own {
+        loop {
+            if let Some(&identity) = self.identity.accepted.get() {
+                return Own { identity, side: self.archive.network.side };
+            }
+            if self.check_identity().await.is_err() {
+                sleep(RETRY_AFTER).await;
+            }
         }
-        Ok(())
     }
 
     /// The identity of the archive, if the last check has found it to be this gateway's own, and that
@@ -149,40 +155,45 @@ impl Ledger {
     }
 
     async fn identify(&self, state: &mut State) -> Result<(), IdentityError> {
-        // The operator may have removed the note.
-        if self.notebook.has_files() && (state.known.is_none() || self.archive.is_foreign()) {
-            let read = async {
-                self.notebook.changes_to(NOTE.into()).saved_soon().await?;
-                self.notebook.read(NOTE.into()).await
-            };
-            let text = read.await.map_err(|_| IdentityError::NoteUnread)?;
-            state.noted = (!text.is_empty()).then(|| Known::parse(&text).unwrap_or(UNNAMED));
-            state.known = state.noted;
+        // Until the run has an archive, the operator may remove the note.
+        if self.notebook.has_files() && self.identity.accepted.get().is_none() {
+            let text = self.notebook.read(NOTE.into()).await;
+            let text = text.map_err(|_| IdentityError::NoteUnread)?;
+            state.known = Known::parse(&text);
+            if state.known.is_none() && !text.is_empty() {
+                return Err(IdentityError::Foreign);
+            }
         }
-        let identity = match self.archive.identity().await {
-            Ok(identity) => identity,
+        let noted = state.known.map(|known| known.identity);
+        let named = match self.archive.identity().await {
+            Ok(named) => named,
             Err(error @ ArchiveError::Unreachable) => return Err(error.into()),
-            Err(error) => self.name_archive(state, error == ArchiveError::Missing).await?,
+            Err(_) => self.repair_identity(noted).await?,
         };
-        let known = state.known.unwrap_or(Known { identity, ..UNNAMED });
-        let identity = match (known.is_stray, known.identity == identity) {
-            (false, true) | (true, false) => identity,
-            (false, false) if self.has_had(known.identity).await? => known.identity,
-            _ => return Err(IdentityError::Foreign),
-        };
-        // Only a start reads the queue. This run would deny those puts, and overwrite them.
-        if state.accepted.is_some_and(|accepted| accepted != identity)
-            && let Some(key) = self.key()
-            && self.archive.queue(key).may_have_files().await?
-        {
+        let identity = noted.unwrap_or(named);
+        if identity != named && !self.has_had(identity).await? {
             return Err(IdentityError::Foreign);
         }
-        state.accepted = Some(identity);
+        let known = state.known.unwrap_or(Known { identity, origin: None, reach: None });
         known.reach.into_iter().for_each(|slot| self.reach_back_to(slot));
         let origin = self.catalogue.borrow().origin.or(known.origin);
-        let reach = self.catalogue.borrow().filled_from();
-        self.remember(state, Known { identity, origin, reach, is_stray: false });
+        let known = Known { identity, origin, reach: self.catalogue.borrow().filled_from() };
+        if state.known.replace(known) != Some(known) {
+            self.notebook.replace(NOTE.into(), known.text()).in_background();
+        }
+        self.identity.accepted.get_or_init(|| identity);
         Ok(())
+    }
+
+    /// Writes a lost or damaged identity again from its mark, which is the `noted` one if there is a note.
+    async fn repair_identity(&self, noted: Option<u64>) -> Result<u64, IdentityError> {
+        let marked = match noted {
+            Some(noted) => self.has_had(noted).await?.then_some(noted),
+            None => self.archive.identities().await?.pop_first(),
+        };
+        let named = self.archive.name(marked.ok_or(IdentityError::Foreign)?).await?;
+        tracing::warn!("the archive had lost its identity, and has been mended");
+        Ok(named)
     }
 
     async fn has_had(&self, identity: u64) -> Result<bool, ArchiveError> {
@@ -201,61 +212,5 @@ impl Ledger {
             self.archive.put_mark(known.identity).await?;
         }
         Ok(())
-    }
-
-    fn remember(&self, state: &mut State, known: Known) {
-        state.known = Some(known);
-        if state.noted.replace(known) != Some(known) {
-            self.notebook.replace(NOTE.into(), known.text()).in_background();
-        }
-    }
-
-    /// Names an archive whose identity `is_missing`, or is damaged. It gets the known one if it looks
-    /// like the known archive.
-    async fn name_archive(&self, state: &mut State, is_missing: bool) -> Result<u64, ArchiveError> {
-        let archive = &self.archive;
-        let origin = self.if_sound(true, || archive.origin()).await?;
-        let has_records = async || {
-            Ok::<_, ArchiveError>(Box::pin(archive.recorded_slots()).try_next().await?.is_some())
-        };
-        // After the first look, the records may be this gateway's own, in an archive that was emptied.
-        let is_first_look = !self.identity.has_looked.load(Ordering::SeqCst);
-        let mut identity = archive.draw();
-        match (state.known.filter(|known| !known.is_stray), origin) {
-            (Some(UNNAMED), _) => {}
-            (Some(known), _) if self.has_had(known.identity).await? => identity = known.identity,
-            (Some(known), Some(_)) if origin == known.origin => identity = known.identity,
-            (Some(known), None) if !is_missing && !archive.is_foreign() => {
-                identity = known.identity
-            }
-            (Some(known), None)
-                if known.origin.is_none() && is_first_look && has_records().await? =>
-            {
-                identity = known.identity;
-            }
-            (None, None)
-                if is_missing && self.is_newly_upgraded().await && !has_records().await? =>
-            {
-                let identity = archive.name(identity).await?;
-                self.remember(state, Known { identity, is_stray: true, ..UNNAMED });
-                return Ok(identity);
-            }
-            _ => {}
-        }
-        let named = archive.name(identity).await?;
-        if state.known.is_some_and(|known| known.identity == named) {
-            tracing::warn!("the archive had lost its identity, and has been mended");
-        }
-        Ok(named)
-    }
-
-    /// Whether `data_dir` shows that a version which noted no identity has archived something. If it
-    /// has a stamp, the identity was noted, and the operator has removed it.
-    async fn is_newly_upgraded(&self) -> bool {
-        let is_unstamped =
-            |files: &dyn Files| !files.read(STAMP).is_ok_and(|text| !text.is_empty());
-        let look =
-            move |files: &dyn Files| Ok(is_unstamped(files) && !files.list("receipts")?.is_empty());
-        self.notebook.work(look).await == Ok(true)
     }
 }

@@ -5,8 +5,8 @@ use bytes::Bytes;
 use reqwest::{StatusCode, Url};
 
 use super::Source;
-use crate::offer::root_cause;
 use crate::retrieval::parts::{PART_BYTES_MAX, Part};
+use larkspur_text::root_cause;
 
 pub(super) struct HttpSource {
     url: Url,
@@ -36,8 +36,6 @@ impl Source for HttpSource {
         match answer.status() {
             StatusCode::OK => {}
             StatusCode::NO_CONTENT => return Ok(None),
-            // A gateway of an earlier version has no such parts.
-            StatusCode::BAD_REQUEST if matches!(part, Part::Annex(_)) => return Ok(None),
             status => return Err(format!("it answered {status}")),
         }
         let declared = answer.content_length().unwrap_or(0) as usize;

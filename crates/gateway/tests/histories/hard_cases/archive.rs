@@ -90,6 +90,7 @@ async fn a_backup_that_lacks_a_put_is_mended_within_the_hour_and_reported_after_
         sleep(age).await;
         drop(running);
         shelf.disk.lock().objects.retain(|name, _| name.contains("/slots/"));
+        shelf.adopt().await;
         let running = world.start(&shelf, USUAL);
         sleep(2 * OVER_AN_HOUR).await;
         let (answer, status) = (running.get(payload.digest).await, running.gateway.keeper.status());

@@ -335,9 +335,8 @@ async fn long_slots_that_are_decided_late_have_404s() {
 }
 
 #[tokio::test(start_paused = true)]
-#[ignore = "known bug gateway-93: BROKEN: no 404 between two slots"]
 async fn a_chain_that_is_slower_than_its_slots_has_404s() {
-    for (is_control, gap) in [(true, SLOT), (false, 5 * SLOT)] {
+    for (is_control, gap) in [(true, SLOT), (false, 3 * SLOT), (false, 5 * SLOT)] {
         let (chain, rng) = (Chain::of(NETWORK, None), || StdRng::seed_from_u64(0));
         let mut process = Process::start(&chain, Disk::new(rng(), None), false, rng());
         process.tasks.spawn(async move {

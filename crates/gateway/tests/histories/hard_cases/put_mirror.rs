@@ -401,15 +401,6 @@ async fn a_queue_is_read_from_an_archive_that_is_mounted_late() {
     let running = world.start(&shelf, USUAL);
     sleep(3 * SLOT).await;
     shelf.disk.lock().objects = volume;
-    assert!(running.gateway.ledger.check_identity().await.is_err(), "set-up");
-    files.remove("archive").unwrap();
-    sleep(5 * SLOT).await;
-    let status = running.gateway.status(line[0].id()).await;
-    demand(false, status.is_err(), format!("the status is {status:?}"));
-    // New puts must leave its cell alone, so that the next start publishes the whole line.
-    assert!(running.gateway.put_durably(&client(1), batch()).await.is_err());
-    drop(running);
-    let running = world.start(&shelf, USUAL);
     sleep(5 * SLOT).await;
     assert_in_order(&running, &line).await;
 }
@@ -425,7 +416,6 @@ async fn no_cell_of_a_foreign_archive_is_overwritten() {
     *shelf.room.lock().unwrap() = Some(0);
     assert!(untold.gateway.put_durably(&client(1), batch()).await.is_err(), "set-up");
     shelf.disk.lock().objects = volume;
-    assert!(untold.gateway.ledger.check_identity().await.is_err(), "set-up");
     sleep(SLOT).await;
     *shelf.room.lock().unwrap() = None;
     sleep(SLOT).await;

@@ -1,6 +1,7 @@
 //! The faults that strike a seeded history.
 
 use super::*;
+use crate::retrieval::ledger::{Ledger, adopt};
 
 impl History {
     /// Does one thing, or nothing, to one gateway or its archive.
@@ -105,11 +106,15 @@ impl History {
     }
 
     /// Takes the operator's step at each gateway which has reason to say that its archive is another one.
-    pub(super) fn adopt_archives(&self) {
-        for who in (0..3).filter(|who| self.may_be_foreign[DISK_OF[*who]]) {
-            let (process, notebook) = (&self.processes[who], &self.notebooks[who]);
-            if process.as_ref().is_some_and(|process| process.gateway.ledger.archive.is_foreign()) {
-                _ = notebook.remove("archive");
+    pub(super) fn adopt_archives(&mut self) {
+        for (who, disk) in DISK_OF.into_iter().enumerate() {
+            if self.may_be_foreign[disk] {
+                self.call(who, async |gateway, _| {
+                    let Ledger { archive, notebook, .. } = &*gateway.ledger;
+                    if archive.is_foreign() {
+                        _ = adopt(archive, notebook).await;
+                    }
+                });
             }
         }
     }

@@ -3,6 +3,7 @@
 use super::*;
 use crate::retrieval::archive::outcomes::Outcome;
 use crate::retrieval::index::Volume;
+use crate::retrieval::keeper::Keeper;
 use crate::retrieval::record::Record;
 
 #[tokio::test(start_paused = true)]
@@ -76,7 +77,9 @@ async fn a_store_is_refused_while_it_replaces_objects() {
     let (world, store) = (World::new().await, Arc::new(Fickle(Shelf::new(), false.into())));
     let archive = Archive::new(store.clone(), NETWORK);
     let ledger = Ledger::new(archive, NodeState::default(), world.chain.clone(), VOLUME_SLOTS);
-    let keeper = Arc::new(crate::retrieval::keeper::Keeper::new(ledger.into(), false.into()));
+    let chain = world.chain.clone();
+    let clock = Arc::new(move || chain.now());
+    let keeper = Arc::new(Keeper::new(ledger.into(), false.into(), clock));
     let mut tasks = JoinSet::new();
     tasks.spawn(keeper.clone().run());
     for replaces in [false, true, false] {

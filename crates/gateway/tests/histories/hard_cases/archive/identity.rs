@@ -1,6 +1,7 @@
 //! Archives that are swapped for others, and archives that only seem to be.
 
 use super::*;
+use crate::retrieval::ledger::adopt;
 
 const UNKNOWN: Commitment = Commitment::Keccak(NEVER_PUT);
 
@@ -26,7 +27,11 @@ impl Running {
 }
 
 impl Shelf {
-    /// The operator's step for a deliberate change of archive.
+    /// The operator's step for an archive that a gateway does not take for its own.
+    pub(super) async fn adopt(self: &Arc<Self>) {
+        adopt(&Archive::new(self.clone(), NETWORK), &self.notebook).await.unwrap();
+    }
+
     pub(super) async fn forget_archive(&self) {
         self.notebook.work(|files| files.remove("archive")).await.unwrap();
     }
@@ -70,38 +75,65 @@ async fn a_change_to_an_empty_archive_takes_one_step() {
     let (world, shelf, running) = in_use(true).await;
     drop(running);
     shelf.disk.lock().objects.clear();
-    shelf.forget_archive().await;
+    shelf.adopt().await;
     assert_eq!(world.start(&shelf, USUAL).confirms_and_denies().await, [true; 2]);
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_backup_from_before_identities_is_taken() {
-    for has_origin in [true, false] {
-        let (world, shelf, running) = in_use(has_origin).await;
+async fn no_gateway_names_an_empty_archive() {
+    for has_notes in [true, false] {
+        let (world, shelf, running) = in_use(true).await;
         drop(running);
-        shelf.remove_all("identit");
-        assert_eq!(world.start(&shelf, USUAL).confirms_and_denies().await, [true; 2]);
+        let volume = std::mem::take(&mut shelf.disk.lock().objects);
+        if !has_notes {
+            shelf.forget_archive().await;
+        }
+        // The second start finds the records that the first has written.
+        for _ in 0..2 {
+            let running = world.start(&shelf, USUAL);
+            sleep(5 * SLOT).await;
+            assert!(running.gateway.put_durably(&client(0), batch()).await.is_err());
+            assert_eq!(running.confirms_and_denies().await, [false; 2], "{has_notes}");
+            assert!(running.gateway.keeper.status().is_foreign && !shelf.has("identity"));
+        }
+        let running = world.start(&shelf, USUAL);
+        sleep(5 * SLOT).await;
+        shelf.disk.lock().objects = volume;
+        sleep(20 * SLOT).await;
+        assert_eq!(running.confirms_and_denies().await, [true; 2], "a late mount, {has_notes}");
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn the_first_start_after_an_upgrade_notices_an_empty_archive() {
-    let (world, shelf, running) = in_use(false).await;
-    drop(running);
-    shelf.remove_all("identit");
-    let volume = shelf.disk.lock().objects.clone();
-    for starts in [&[true][..], &[false, false, true]] {
-        // bb811bb2 wrote neither note.
-        shelf.forget_archive().await;
-        shelf.notebook.work(|files| files.remove("stamp")).await.unwrap();
-        for &is_mounted in starts {
-            sleep(SECOND).await;
-            shelf.disk.lock().objects =
-                if is_mounted { volume.clone() } else { Default::default() };
-            let running = world.start(&shelf, USUAL);
-            sleep(5 * SLOT).await;
-            assert_eq!(running.confirms_and_denies().await, [is_mounted; 2], "{starts:?}");
+async fn a_backup_from_before_identities_takes_one_step() {
+    for (has_origin, has_notes) in [(true, true), (true, false), (false, true), (false, false)] {
+        let (world, shelf, running) = in_use(has_origin).await;
+        drop(running);
+        shelf.remove_all("identit");
+        if !has_notes {
+            shelf.forget_archive().await;
         }
+        let running = world.start(&shelf, USUAL);
+        assert_eq!(running.get(batch().digest).await, Ok(batch().bytes));
+        assert_eq!(running.confirms_and_denies().await, [false; 2]);
+        shelf.adopt().await;
+        sleep(2 * SLOT).await;
+        assert_eq!(running.confirms_and_denies().await, [true; 2], "{has_origin} {has_notes}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_damaged_note_takes_one_step() {
+    // The second is how 4bc85499 noted an empty archive that stood in for its own.
+    for text in ["rot", "not 7\n\n"] {
+        let (world, shelf, running) = in_use(true).await;
+        drop(running);
+        shelf.notebook.replace("archive".into(), text.into()).insist().await;
+        let running = world.start(&shelf, USUAL);
+        assert_eq!(running.confirms_and_denies().await, [false; 2]);
+        shelf.adopt().await;
+        sleep(2 * SLOT).await;
+        assert_eq!(running.confirms_and_denies().await, [true; 2]);
     }
 }
 
@@ -220,19 +252,21 @@ async fn an_archive_that_a_newcomer_has_renamed_stays_in_use() {
 }
 
 #[tokio::test(start_paused = true)]
-#[ignore = "known bug archive-34: BROKEN: it disowns its backup"]
 async fn a_backup_from_before_identities_is_taken_after_a_newcomer() {
-    for is_control in [true, false] {
+    for adopts_first in [false, true] {
         let (world, shelf, running) = in_use(true).await;
         drop(running);
         shelf.remove_all("identit");
-        if !is_control {
-            let shared = Shelf::with_data_dir();
-            shared.disk.lock().objects = shelf.disk.lock().objects.clone();
-            world.start(&shared, USUAL).put(&batch()).await;
-            shelf.disk.lock().objects = shared.disk.lock().objects.clone();
+        let shared = Shelf::with_data_dir();
+        shared.disk.lock().objects = shelf.disk.lock().objects.clone();
+        if adopts_first {
+            shared.adopt().await;
         }
-        let works = world.start(&shelf, USUAL).confirms_and_denies().await;
-        demand(is_control, works == [true; 2], "it disowns its backup");
+        assert_eq!(world.start(&shared, USUAL).confirms_and_denies().await, [adopts_first; 2]);
+        shelf.disk.lock().objects = shared.disk.lock().objects.clone();
+        shelf.adopt().await;
+        assert_eq!(world.start(&shelf, USUAL).confirms_and_denies().await, [true; 2]);
+        shared.disk.lock().objects = shelf.disk.lock().objects.clone();
+        assert_eq!(world.start(&shared, USUAL).confirms_and_denies().await, [true; 2]);
     }
 }

@@ -1,5 +1,7 @@
 //! A `data_dir` that is lost or goes back, alone or together with its archive.
 
+use larkspur_rollup::bundle::ENTRY_BYTES;
+
 use super::super::notes::world_and_files;
 use super::*;
 use crate::PutStatus;
@@ -58,30 +60,83 @@ async fn a_restore_without_data_dir_loses_no_put_of_the_last_hour() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn only_blobs_from_before_a_loss_of_notes_are_kept_whole() {
-    for is_wiped in [false, true] {
+async fn only_own_namespaces_of_blobs_from_before_a_start_are_kept() {
+    let (world, shelf, files) = world_and_files().await;
+    let running = world.start(&shelf, USUAL);
+    running.put(&batch()).await;
+    let own = running.gateway.ledger.own().await.namespace_for(None, 1);
+    let payload =
+        |text: &'static str, namespace| Payload { namespace, ..Payload::new(text.into()) };
+    let [logged, other] = ["logged", "other"].map(|name| name.parse().ok());
+    let before = [payload("1", own), payload("2", logged), payload("3", other), payload("4", None)];
+    for payload in &before {
+        world.list(payload, 1).await;
+    }
+    drop(running);
+    files.restore(Default::default());
+    let running = world.start(&shelf, USUAL);
+    sleep(3 * SLOT).await;
+    running.gateway.keeper.recover_in(logged);
+    let after = [payload("5", own), payload("6", logged)];
+    for payload in &after {
+        world.list(payload, 2).await;
+    }
+    let mut kept = Vec::new();
+    for payload in before.iter().chain(&after) {
+        kept.push(running.gateway.finder.is_archived(payload.digest).await);
+    }
+    assert_eq!(kept, [true, true, false, false, false, false]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_plain_restart_copies_nothing() {
+    let (world, shelf, _) = world_and_files().await;
+    let slot = world.start(&shelf, USUAL).put(&batch()).await.slot;
+    let _running = world.start(&shelf, USUAL);
+    sleep(5 * SLOT).await;
+    let receipts = Archive::new(shelf, NETWORK).receipts(slot).await.unwrap();
+    assert!(receipts.iter().all(|receipt| receipt.digest().is_some()), "{receipts:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_longest_puts_outlast_snapshots_of_both_folders() {
+    for spare_bytes in [0, ENTRY_BYTES - 1, ENTRY_BYTES] {
         let (world, shelf, files) = world_and_files().await;
-        world.start(&shelf, USUAL).put(&batch()).await;
-        let before = world.list(&later(), 1).await;
-        if is_wiped {
-            files.restore(Default::default());
-        }
-        let _running = world.start(&shelf, USUAL);
-        sleep(2 * SLOT).await;
-        let after = world.list(&later(), 3).await;
-        let kept = [before, after].map(|slot| shelf.has(&format!("kept/{slot}/all")));
-        assert_eq!(kept, [is_wiped, false]);
+        let running = world.start(&shelf, USUAL);
+        let (objects, notes) = (shelf.disk.lock().objects.clone(), files.copy());
+        let payload =
+            Payload::new(vec![1; running.gateway.payload_bytes_max() - spare_bytes].into());
+        running.put(&payload).await;
+        drop(running);
+        shelf.disk.lock().objects = objects;
+        files.roll_back(notes);
+        let running = world.start(&shelf, USUAL);
+        sleep(OVER_AN_HOUR).await;
+        assert!(running.get(payload.digest).await == Ok(payload.bytes), "{spare_bytes}");
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_put_that_backups_of_both_folders_lack_is_saved_or_reported() {
+async fn a_lost_put_that_custodians_do_not_give_is_reported() {
+    let (world, shelf, files) = world_and_files().await;
+    world.start(&shelf, USUAL).put(&batch()).await;
+    ["blobs/", "kept/", "payloads/"].iter().for_each(|folder| shelf.remove_all(folder));
+    files.roll_back(Default::default());
+    world.chain.truth().custody.clear();
+    let running = world.start(&shelf, USUAL);
+    sleep(3 * SLOT).await;
+    assert!(running.gateway.keeper.status().unarchived_slots > 0);
+    sleep(OVER_AN_HOUR).await;
+    assert_eq!(running.gateway.keeper.status().missed, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_put_that_backups_of_both_folders_lack_is_saved() {
     go_back_with_both_folders(Memory::restore).await;
 }
 
 #[tokio::test(start_paused = true)]
-#[ignore = "known bug archive-26: BROKEN: a lost put is not reported"]
-async fn a_put_that_snapshots_of_both_folders_lack_is_saved_or_reported() {
+async fn a_put_that_snapshots_of_both_folders_lack_is_saved() {
     go_back_with_both_folders(Memory::roll_back).await;
 }
 
@@ -99,9 +154,7 @@ async fn go_back_with_both_folders(go_back: WayBack) {
         }
         let running = world.start(&shelf, USUAL);
         sleep(OVER_AN_HOUR).await;
-        let holds = running.get(later().digest).await.is_ok()
-            || running.gateway.keeper.status().damaged_slots > 0;
-        demand(is_control, holds, "a lost put is not reported");
+        demand(is_control, running.get(later().digest).await.is_ok(), "a put is lost");
     }
 }
 
@@ -119,15 +172,12 @@ async fn a_backup_without_this_gateways_offers_loses_no_put_of_the_last_hour() {
         sleep(5 * SLOT).await;
         if starts_early {
             shelf.disk.lock().objects.clear();
-            world.start(&shelf, USUAL).put(&Payload::new("an early batch".into())).await;
+            let (running, early) = (world.start(&shelf, USUAL), Payload::new("early".into()));
+            assert!(running.gateway.put(&client(0), &early).await.is_err());
         }
         shelf.disk.lock().objects = backup;
         shelf.remove_all("puts/offered/");
         let running = world.start(&shelf, USUAL);
-        if starts_early {
-            sleep(5 * SLOT).await;
-            shelf.forget_archive().await;
-        }
         sleep(OVER_AN_HOUR).await;
         assert_eq!(running.get(later().digest).await, Ok(later().bytes), "{starts_early}");
     }
@@ -167,16 +217,15 @@ async fn does_a_joiner_keep_blobs_whole(setup: Setup, idle: Duration) -> bool {
 }
 
 #[tokio::test(start_paused = true)]
-async fn late_decisions_neither_feign_nor_hide_an_unattended_archive() {
+async fn a_joiner_keeps_no_blob_whole_however_late_decisions_are() {
     for slots_late in [0, 1, 3, 4] {
         let setup = Setup { decisions_late: slots_late * SLOT, ..USUAL };
-        assert!(does_a_joiner_keep_blobs_whole(setup, 5 * SLOT).await, "{slots_late} late");
+        assert!(!does_a_joiner_keep_blobs_whole(setup, 5 * SLOT).await, "{slots_late} late");
         assert!(!does_a_joiner_keep_blobs_whole(setup, Duration::ZERO).await, "{slots_late} late");
     }
 }
 
 #[tokio::test(start_paused = true)]
-#[ignore = "known bug archive-48: BROKEN: a standby keeps blobs whole"]
 async fn decisions_in_epochs_feign_no_unattended_archive() {
     for (is_control, epoch_slots) in [(true, 1), (false, 8)] {
         let setup = Setup { epoch_slots, ..USUAL };

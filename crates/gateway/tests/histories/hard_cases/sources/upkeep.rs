@@ -80,7 +80,7 @@ async fn fetched_history_is_mended_or_reported() {
         assert_eq!(follower.insist(&names[0]).await, Ok(batch().bytes));
         sleep(5 * SLOT).await;
         if !has_receipts {
-            shelf.remove_all("kept/");
+            ["kept/", "migrated"].iter().for_each(|name| shelf.remove_all(name));
             sleep(RETENTION / 4).await;
         }
         let segment = format!("blobs/{}/0", slot_of(&names[0]));
