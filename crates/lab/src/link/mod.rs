@@ -30,7 +30,7 @@ pub const PACKET_BYTES_MAX: usize = 1500;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::IntoStaticStr)]
 #[strum(serialize_all = "lowercase")]
 pub enum Dropped {
-    /// It was over 1,500 B.
+    /// It was longer than the path's MTU.
     Oversize,
     /// The sender's queue was full.
     Uplink,
@@ -40,7 +40,7 @@ pub enum Dropped {
     Partition,
     /// Its receiver is eclipsed, and its sender is no colluder or builder.
     Eclipse,
-    /// The receiver's queue was full.
+    /// The receiver's queue was full, or its policer's bucket empty.
     Downlink,
 }
 
@@ -64,6 +64,7 @@ pub struct Link {
     /// The time to each city.
     one_way: Box<[Duration]>,
     jitter_ns: u64,
+    mtu: usize,
     loss: BurstLoss,
     impairments: Impairments,
     rng: SeededRng,
@@ -76,6 +77,7 @@ impl Link {
             (&population.scenario().links, population.rates(who), population.city(who));
         let wait_max = Duration::from_secs_f64(links.queue_ms / 1e3);
         let down = Queue::new(rates.map(|it| it.down_mbit), wait_max, links.framing_bytes);
+        let down = if links.policer_kb > 0.0 { down.policed(links.policer_kb * 1e3) } else { down };
         Self {
             up: Queue::new(rates.map(|it| it.up_mbit), wait_max, 0),
             down_ns_per_byte: down.ns_per_byte,
@@ -84,6 +86,7 @@ impl Link {
                 .map(|to| population.one_way(city, to))
                 .collect(),
             jitter_ns: (links.jitter_ms * 1e6) as u64,
+            mtu: links.mtu,
             loss: BurstLoss::new(links.loss, links.loss_burst),
             impairments: Impairments::default(),
             rng: population.rng("link", who.code()),
@@ -122,6 +125,9 @@ impl Link {
         }
         let effect = self.impairments.effect(now);
         let left = self.up.pass(now, len, &self.impairments).ok_or(Dropped::Uplink)?;
+        if len + HEADERS_BYTES > self.mtu {
+            return Err(Dropped::Oversize);
+        }
         if self.loss.strikes(&mut self.rng) || effect.loses(&mut self.rng) {
             return Err(Dropped::Path);
         }

@@ -18,6 +18,8 @@ pub(super) struct Queue {
     /// What each packet carries besides its IP and UDP headers.
     framing_bytes: usize,
     wait_max: Duration,
+    /// Whether a packet that is not dropped passes at once.
+    is_policer: bool,
     /// When the queue would be empty if it had never stalled.
     free_at: Duration,
     /// When the latest packet is through.
@@ -29,7 +31,14 @@ impl Queue {
     pub(super) fn new(mbit: Option<f64>, wait_max: Duration, framing_bytes: usize) -> Self {
         let ns_per_byte = mbit.map_or(0.0, |mbit| 8e3 / mbit);
         let (free_at, through_at) = Default::default();
-        Self { ns_per_byte, framing_bytes, wait_max, free_at, through_at }
+        Self { ns_per_byte, framing_bytes, wait_max, is_policer: false, free_at, through_at }
+    }
+
+    /// A policer of the same rate. It drops what a queue of `bucket_bytes` would, and delays nothing.
+    pub(super) fn policed(self, bucket_bytes: f64) -> Self {
+        let room_bytes = (bucket_bytes - 1500.0).max(0.0);
+        let wait_max = Duration::from_nanos((room_bytes * self.ns_per_byte) as u64);
+        Self { wait_max, is_policer: true, ..self }
     }
 
     /// When a UDP payload of `len` bytes that is offered at `now` is through, unless there is no
@@ -46,6 +55,8 @@ impl Queue {
         }
         let (starts, takes) = (self.free_at.max(now), self.time_for(len, rate));
         self.free_at = starts + takes;
+        let starts = if self.is_policer { now } else { starts };
+        let takes = if self.is_policer { Duration::ZERO } else { takes };
         self.through_at = impairments.resumes_at(self.through_at.max(starts)) + takes;
         Some(self.through_at)
     }

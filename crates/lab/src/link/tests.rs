@@ -24,6 +24,23 @@ fn a_burst_is_paced_until_the_queue_is_full() {
 }
 
 #[test]
+fn a_policer_passes_its_bucket_at_once_and_drops_the_rest() {
+    let mut link = Link::new(&population("links.policer_kb = 16"), Who::Node(0));
+    for flight in [arriving(0), arriving(10)] {
+        let fates = Vec::from_iter((0..11).map(|_| link.receive(flight, FULL)));
+        assert_eq!(fates[..10], [Ok(flight.arrives); 10]);
+        assert_eq!(fates[10], Err(Dropped::Downlink));
+    }
+}
+
+#[test]
+fn a_narrow_path_drops_only_long_packets() {
+    let mut link = Link::new(&population("links.loss = 0\nlinks.mtu = 1400"), Who::Node(0));
+    assert!(link.send(Duration::ZERO, 1372, 0).is_ok());
+    assert_eq!(link.send(Duration::ZERO, 1373, 0), Err(Dropped::Oversize));
+}
+
+#[test]
 fn losses_have_the_share_and_the_run_length_asked_for() {
     let mut link = Link::new(&population("links.loss = 0.03\nlinks.loss_burst = 3"), Who::Node(0));
     let lost: Vec<bool> =

@@ -25,6 +25,8 @@ pub enum EventKind {
     SeedingEnded {
         /// How many strands it sent.
         strands: u32,
+        /// How many custodians had said that they were done.
+        done: u32,
     },
     /// The node has received a whole strand to distribute.
     Distributing,

@@ -6,6 +6,12 @@ use super::ms;
 
 /// Batches kept ready: enough to keep the link busy while the grid is being committed.
 pub const BATCHES_AHEAD: usize = 8;
+/// The seeds of one strand that leave back to back: 6 kB, which the shallowest queues have room for. They are
+/// one packet to the kernel, so fewer would cost more of the processor.
+pub const SEED_RUN: usize = 4;
+/// The rate at which one strand is sent, beside as many others as fill the uplink. It is that of the slowest
+/// downlinks, so that no queue builds up before a distributor. A strand of a full grid then takes 23 ms.
+pub const STRAND_BITS_PER_S: u64 = 25_000_000;
 /// The builder's pause after it has sent what a healthy network needs: about as long as the three
 /// hops take.
 pub const SEEDING_PAUSE: Duration = ms(200);
