@@ -1,5 +1,4 @@
 """A node behind a NAT that keeps readers out is restarted at once. It must still say so."""
-# known bug admitted-19: FAILED: the restarted node warns
 
 from picky_nat import voter_behind_it  # isort: skip
 

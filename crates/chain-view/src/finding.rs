@@ -17,7 +17,7 @@ pub enum Check {
     Downlink,
     /// That a sync leaves time for a vote.
     Disk,
-    /// That long packets get in.
+    /// That the longest packets get in and out.
     Mtu,
     /// That its socket can hold a stream while the process is busy.
     Buffers,
@@ -29,6 +29,8 @@ pub enum Check {
     Capacity,
     /// That it has every network key that the chain has named for it.
     Keys,
+    /// That the chain accepts a builder's blobs.
+    Delivery,
 }
 
 /// How a check has ended.
@@ -56,7 +58,7 @@ pub struct Finding {
 
 impl Check {
     /// Every check, in the order in which they are shown.
-    pub const ALL: [Self; 11] = [
+    pub const ALL: [Self; 12] = [
         Self::Reachable,
         Self::Clock,
         Self::Uplink,
@@ -68,6 +70,7 @@ impl Check {
         Self::Grounds,
         Self::Capacity,
         Self::Keys,
+        Self::Delivery,
     ];
 
     /// Its name in the log, in metrics and in JSON.
@@ -84,6 +87,7 @@ impl Check {
             Self::Grounds => "grounds",
             Self::Capacity => "capacity",
             Self::Keys => "keys",
+            Self::Delivery => "delivery",
         }
     }
 

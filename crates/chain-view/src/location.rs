@@ -27,6 +27,9 @@ pub struct Location {
     pub protocol: Addresses,
     /// The addresses of discovery's port, if it runs.
     pub discovery: Addresses,
-    /// Where the first of them comes from. That is the IPv4 one, if there is one.
+    /// Those of the protocol's addresses that are on this machine's interfaces now, or else the one that it
+    /// listens on. It sends from these.
+    pub local: Addresses,
+    /// Where the protocol's first address comes from. That is the IPv4 one, if there is one.
     pub source: Source,
 }

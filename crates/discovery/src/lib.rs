@@ -4,7 +4,7 @@
 //! finds the first peers by their [`record`]s, and those are asked about the rest (`exchange`). The
 //! chain says who the validators are, so a node knows exactly whom it lacks. In each *sweep* it
 //! asks about all of those, a few at a time, each question to another peer drawn at random. The same
-//! port lets other nodes measure themselves against this one (`probe`), and ask how far the chain has got (`report`).
+//! port lets other nodes measure themselves against this one (`probe`, `path`), and ask how far the chain has got (`report`).
 //!
 //! Invariants:
 //! - Nothing waits for a peer, and no peer chooses what is asked next or of whom. One that is slow,
@@ -17,35 +17,41 @@ mod exchange;
 mod informants;
 mod meter;
 pub mod nat;
+mod path;
 mod probe;
 pub mod record;
 pub mod referral;
 mod report;
 mod service;
+mod sockets;
 
 use std::collections::BTreeSet;
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::Arc;
 use std::time::Duration;
 
 use discv5::{Enr, Event};
 use enr::NodeId;
 use futures_util::future::join_all;
+use larkspur_chain_view::location::Location;
 use larkspur_chain_view::snapshot::Snapshot;
 use larkspur_chain_view::state::NodeState;
 use larkspur_grid::Hash;
 use larkspur_protocol::{AddressBook, Input};
 use larkspur_runtime::{InputSender, system_time, tasks};
-use larkspur_wire::{Addresses, Contact, KeyRing, Keys, Signature, Validator};
+use larkspur_wire::{Addresses, Contact, KeyRing, Keys, Signature, Validator, is_public};
+use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use tokio::sync::mpsc::Receiver;
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
 use self::exchange::QUESTION_MAX;
+pub use self::path::Passage;
 use self::probe::Helper;
 pub use self::probe::{COUNTED_FOR, Direction, Skew};
 use self::referral::Callers;
-pub use self::service::{Service, Sockets};
+pub use self::service::Service;
+pub use self::sockets::Sockets;
 
 /// The least time between two questions. It keeps the hellos that follow under 1 Mbit/s.
 const QUESTION_GAP: Duration = Duration::from_millis(20);
@@ -95,25 +101,29 @@ impl Discovery {
     }
 
     /// Signs a record of where this node is now, and gives the addresses that went into it.
-    fn publish(&self) -> [Addresses; 2] {
-        let [protocol, discovery] = self.state.read(addresses_of);
+    fn publish(&self) -> Location {
+        let location @ Location { protocol, discovery, .. } = self.state.read(location_of);
         let record = self.service.publish(self.me, protocol, discovery);
         self.state.update(|snapshot| snapshot.record = Some(record));
-        [protocol, discovery]
+        location
     }
 
     /// Answers `events`, and keeps the record up to date. It starts the service again if this machine's
-    /// IP families have changed, or if the service has ended or is worn out.
-    async fn attend(self: Arc<Self>, mut events: Receiver<Event>, mut published: [Addresses; 2]) {
-        let families = |own: Addresses| own.iter().map(|it| it.is_ipv6()).collect::<Vec<_>>();
+    /// sockets or IP families must change, or if the service has ended or is worn out.
+    async fn attend(self: Arc<Self>, mut events: Receiver<Event>, mut published: Location) {
+        let needs = |location: &Location| {
+            let families = location.protocol.iter().map(|own| (own.is_ipv6(), is_public(own.ip())));
+            (Vec::from_iter(families), location.local)
+        };
+        let mut started = Location { protocol: self.service.own(), ..published };
         let (mut helper, mut callers) = (Helper::new(), Callers::default());
         loop {
-            let moved = self.state.wait_for(|it| (addresses_of(it) != published).then_some(()));
+            let moved = self.state.wait_for(|it| (location_of(it) != published).then_some(()));
             let has_ended = tokio::select! {
                 () = self.serve(&mut events, &mut helper, &mut callers) => true,
                 () = moved => false,
                 () = self.service.wear_out(|| self.is_deciding()) => {
-                    events = self.restart(published[0]).await;
+                    events = self.restart(&started).await;
                     continue;
                 }
             };
@@ -121,16 +131,15 @@ impl Discovery {
                 tracing::error!("discovery has ended, and is started again");
                 sleep(RESTART_AFTER).await;
             }
-            let own = self.state.read(addresses_of)[0];
-            if has_ended || families(own) != families(published[0]) {
-                events = self.restart(own).await;
+            published = self.publish();
+            if has_ended || needs(&published) != needs(&started) {
+                (events, started) = (self.restart(&published).await, published);
             }
-            published = [own, self.publish()[1]];
         }
     }
 
-    async fn restart(&self, own: Addresses) -> Receiver<Event> {
-        self.service.restart(own).await.expect("discv5 has started on these sockets")
+    async fn restart(&self, location: &Location) -> Receiver<Event> {
+        self.service.restart(location).await.expect("discv5 has started on this port")
     }
 
     /// Answers other nodes until the service ends. A request that is dropped gets an empty answer.
@@ -146,8 +155,16 @@ impl Discovery {
             let request = match event {
                 Event::TalkRequest(request) => request,
                 Event::SessionEstablished(record, source) => {
-                    self.service.informants.note(&record, Some(source), &self.peers());
+                    if record::filter_for(self.service.own())(&record) {
+                        self.service.informants.note(&record, Some(source), &self.peers());
+                    }
                     callers.note(record, source.ip());
+                    continue;
+                }
+                Event::UnrecognizedFrame(frame) => {
+                    self.service.receive_frame(frame.src_address, &frame.packet, || {
+                        !self.is_deciding() && helper.may_echo()
+                    });
                     continue;
                 }
                 _ => continue,
@@ -157,7 +174,9 @@ impl Discovery {
             let answer = match request.protocol() {
                 exchange::PROTOCOL if !is_busy => Some(exchange::answer(body, &self.state)),
                 referral::PROTOCOL if !is_busy => Some(callers.answer()),
-                probe::PROTOCOL => helper.answer(body, is_busy),
+                probe::PROTOCOL => {
+                    helper.answer(body, is_busy, |to, bytes| self.service.dial(to, bytes))
+                }
                 report::PROTOCOL => {
                     let named = self.state.read(|snapshot| {
                         self.keys.get(snapshot.schedule.latest_set()?.network_key(self.me)?)
@@ -220,8 +239,9 @@ impl Discovery {
     async fn ask_for_records(self: Arc<Self>, boot: Vec<Enr>) {
         self.state.wait_until_idle().await;
         let asked = boot.iter().map(|peer| referral::ask(&self.service, peer));
-        let records = join_all(asked).await.concat();
-        *self.referred.lock().unwrap_or_else(PoisonError::into_inner) = records;
+        let mut records = join_all(asked).await.concat();
+        records.retain(record::filter_for(self.service.own()));
+        *self.referred.lock() = records;
     }
 
     /// The newest validator set, and the newest slot that this member builds. Peers answer only
@@ -237,7 +257,7 @@ impl Discovery {
     async fn sweep(self: &Arc<Self>, boot: &[Enr]) {
         let (peers, mut missing) = (self.peers(), self.missing());
         let mut records = self.service.discv5().table_entries_enr();
-        records.extend(self.referred.lock().unwrap_or_else(PoisonError::into_inner).clone());
+        records.extend(self.referred.lock().clone());
         let is_proven = |it: Contact| peers.get(it.validator) == Some(&it);
         let unproven = records.iter().filter(|record| !record::contacts(record).any(is_proven));
         let mut unverified: Vec<_> = unproven.flat_map(record::contacts).collect();
@@ -301,7 +321,7 @@ impl Discovery {
     }
 }
 
-/// The addresses for a record: those of the protocol's port, and those of discovery's.
-fn addresses_of(snapshot: &Snapshot) -> [Addresses; 2] {
-    [snapshot.own_addresses(), snapshot.location.discovery]
+/// Where the node is, with any IP address that enough peers agree on filled in.
+fn location_of(snapshot: &Snapshot) -> Location {
+    Location { protocol: snapshot.own_addresses(), ..snapshot.location }
 }

@@ -4,18 +4,18 @@
 //! | Byte | Then | The other node |
 //! |---|---|---|
 //! | 0 | nothing | answers with its clock, in microseconds (8 bytes, little-endian) |
-//! | 1 | a token (16 bytes) and an address | sends the token's hash there, from a new port, and answers 1 |
+//! | 1 | a token (16 bytes) and an address | sends the token's hash there, from discovery's port, and answers 1 |
 //! | 2 | a flag, and any padding | answers with one byte, or with [`LOAD_BYTES`] if the flag is set |
 //!
 //! An empty answer is a refusal. What is learned here is shown to the operator, and changes nothing
 //! that a node does.
 
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::net::{IpAddr, SocketAddr};
 use std::time::{Duration, Instant};
 
 use discv5::Enr;
 use futures_util::future::join_all;
-use larkspur_runtime::{bind_udp, steady_now, system_time};
+use larkspur_runtime::{steady_now, system_time};
 use larkspur_wire::{Cursor, Time, put_address};
 use tokio::net::UdpSocket;
 use tokio::time::timeout;
@@ -40,6 +40,8 @@ const LOAD_DATAGRAMS: usize = 300;
 const LOADS_PER_SLOT: usize = 4 * LOAD_DATAGRAMS;
 /// The datagrams that a node sends to third parties in one slot.
 const DIALS_PER_SLOT: usize = 1200;
+/// The probes of a path that a node answers in one slot. That is 2 Mbit/s at most.
+const ECHOES_PER_SLOT: usize = 2000;
 /// Answers that come later than this may be to a request that discv5 has repeated.
 const LOAD_TIME_MAX: Duration = Duration::from_millis(950);
 /// How long a datagram that was asked for may take to come.
@@ -118,6 +120,11 @@ impl Service {
         Some(false)
     }
 
+    /// Sends `bytes` to an address that an asker has named, and says whether they have left.
+    pub(super) fn dial(&self, to: SocketAddr, bytes: &[u8]) -> bool {
+        !self.own().shuns(to) && self.side_port.lock().send(to, bytes.to_vec().into())
+    }
+
     /// The rate in Mbit/s at which a burst gets between this machine and `peer`. The answers are
     /// spaced by the narrowest link on the way, so this machine's own is at least as fast.
     pub async fn rate(&self, peer: &Enr, direction: Direction) -> Option<f64> {
@@ -157,32 +164,44 @@ pub(super) struct Helper {
     counted_from: Instant,
     loads: usize,
     dials: usize,
+    echoes: usize,
 }
 
 impl Helper {
     pub fn new() -> Self {
-        Self { counted_from: Instant::now(), loads: 0, dials: 0 }
+        Self { counted_from: Instant::now(), loads: 0, dials: 0, echoes: 0 }
     }
 
-    /// The answer to `request`. A node that `is_busy` with a slot takes no load.
-    pub fn answer(&mut self, request: &[u8], is_busy: bool) -> Option<Vec<u8>> {
+    /// Whether another probe of a path may be answered.
+    pub fn may_echo(&mut self) -> bool {
+        self.renew();
+        self.echoes += 1;
+        self.echoes <= ECHOES_PER_SLOT
+    }
+
+    fn renew(&mut self) {
         if self.counted_from.elapsed() >= COUNTED_FOR {
             *self = Self::new();
         }
+    }
+
+    /// The answer to `request`. A node that `is_busy` with a slot takes no load. `dial` sends a datagram to a
+    /// third party, and says whether it has.
+    pub fn answer(
+        &mut self,
+        request: &[u8],
+        is_busy: bool,
+        dial: impl FnOnce(SocketAddr, &[u8]) -> bool,
+    ) -> Option<Vec<u8>> {
+        self.renew();
         let mut input = Cursor::new(request);
         match input.u8().ok()? {
             CLOCK => Some(system_time().0.to_le_bytes().into()),
             DIAL if self.dials < DIALS_PER_SLOT => {
                 self.dials += 1;
                 let (token, to) = (input.array::<16>().ok()?, input.address().ok()?);
-                let any = match to {
-                    SocketAddr::V4(_) => IpAddr::from(Ipv4Addr::UNSPECIFIED),
-                    SocketAddr::V6(_) => IpAddr::from(Ipv6Addr::UNSPECIFIED),
-                };
                 // A hash, so that the asker cannot choose what a third party is sent.
-                let hash = blake3::hash(&token);
-                bind_udp((any, 0).into()).and_then(|it| it.send_to(hash.as_bytes(), to)).ok()?;
-                Some(vec![1])
+                dial(to, blake3::hash(&token).as_bytes()).then(|| vec![1])
             }
             LOAD if !is_busy => {
                 self.loads += 1;
@@ -209,8 +228,9 @@ mod tests {
     #[test]
     fn loads_have_a_budget_and_wait_for_the_slot() {
         let mut helper = Helper::new();
-        assert_eq!(helper.answer(&[LOAD, 1], true), None);
-        let served = (0..2 * LOADS_PER_SLOT).filter_map(|_| helper.answer(&[LOAD, 1], false));
+        assert_eq!(helper.answer(&[LOAD, 1], true, |_, _| false), None);
+        let served =
+            (0..2 * LOADS_PER_SLOT).filter_map(|_| helper.answer(&[LOAD, 1], false, |_, _| false));
         assert_eq!(served.count(), LOADS_PER_SLOT);
     }
 }

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use discv5::Enr;
 use enr::CombinedKey;
 use larkspur_runtime::system_time;
-use larkspur_wire::{Addresses, Contact, Validator};
+use larkspur_wire::{Addresses, Contact, Validator, is_public};
 
 const ENTRY: &str = "larkspur";
 
@@ -57,6 +57,30 @@ pub fn contacts(record: &Enr) -> impl Iterator<Item = Contact> + use<> {
     };
     let ipv4 = contact(record.ip4().map(IpAddr::from), <[_]>::first);
     ipv4.into_iter().chain(contact(record.ip6().map(IpAddr::from), <[_]>::last))
+}
+
+/// The addresses of discovery's port that `record` claims.
+pub fn discovery(record: &Enr) -> Addresses {
+    let (ipv4, ipv6) = (record.udp4_socket().map(Into::into), record.udp6_socket().map(Into::into));
+    [ipv4, ipv6].into_iter().flatten().collect()
+}
+
+/// The test of the records that a node at the addresses `own` keeps and looks up: they have Larkspur's entry,
+/// and no address that it [shuns](Addresses::shuns). discv5 takes only a plain function.
+pub(super) fn filter_for(own: Addresses) -> fn(&Enr) -> bool {
+    fn admits<const IS_PUBLIC_V4: bool, const IS_PUBLIC_V6: bool>(record: &Enr) -> bool {
+        let is_shunned = |address: SocketAddr| {
+            !is_public(address.ip()) && if address.is_ipv4() { IS_PUBLIC_V4 } else { IS_PUBLIC_V6 }
+        };
+        contacts(record).next().is_some() && !discovery(record).iter().any(is_shunned)
+    }
+    let is_public_in = |is_ipv6| own.iter().any(|it| it.is_ipv6() == is_ipv6 && is_public(it.ip()));
+    match (is_public_in(false), is_public_in(true)) {
+        (false, false) => admits::<false, false>,
+        (false, true) => admits::<false, true>,
+        (true, false) => admits::<true, false>,
+        (true, true) => admits::<true, true>,
+    }
 }
 
 #[cfg(test)]

@@ -75,6 +75,7 @@ impl Service {
         let known = self.informants.among(peers, records.clone());
         let referrals = known.iter().take(REFERRERS).map(|peer| referral::ask(self, peer));
         records.extend(join_all(referrals).await.concat());
+        records.retain(record::filter_for(self.own()));
         // It has one record for each validator, so none is counted twice.
         let records = self.informants.among(peers, records);
         let proven = records.iter().filter(|record| self.reaches_proven(record, peers));

@@ -1,24 +1,27 @@
-//! The discv5 service: its sockets, its own record, and one exchange with another node.
+//! The discv5 service: its own record, and one exchange with another node.
 
 use std::io;
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::SocketAddr;
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::{Arc, PoisonError, RwLock};
 use std::time::{Duration, Instant};
 
 use discv5::{ConfigBuilder, Discv5, Enr, Event, ListenConfig, NodeContact};
 use futures_util::future::join_all;
+use larkspur_chain_view::location::Location;
 use larkspur_protocol::AddressBook;
-use larkspur_runtime::SOCKET_BUFFER_BYTES;
+use larkspur_runtime::{LocalAddresses, SidePort};
 use larkspur_wire::{Addresses, SecretKey, Validator};
-use socket2::{Domain, SockFilter, SockRef, Socket, Type};
+use parking_lot::{Mutex, RwLock};
 use tokio::net::UdpSocket;
 use tokio::sync::mpsc::Receiver;
 use tokio::time::{sleep, timeout};
 
 use super::informants::Informants;
+use super::path::Echoes;
 use super::record;
+use super::sockets::{self, Sockets};
 
 /// How long an answer is waited for: a handshake and a retry.
 const PATIENCE: Duration = Duration::from_secs(3);
@@ -46,53 +49,47 @@ const TALK_BYTES_MIN: usize = 90;
 /// How long discv5 shuns a peer that has misbehaved. Its list of those has no bound.
 const BAN: Duration = Duration::from_secs(12);
 
-/// The sockets of discv5, which wants one for each IP family.
-#[derive(Debug)]
-pub struct Sockets {
-    ipv4: Option<Socket>,
-    ipv6: Option<Socket>,
-    /// The port of both.
-    pub port: u16,
-}
-
-impl Sockets {
-    /// Listens on `address`, and in both families if that is `[::]`.
-    pub fn bind(mut address: SocketAddr) -> io::Result<Self> {
-        let ip = address.ip();
-        let mut bind = |ip| {
-            address.set_ip(ip);
-            let socket = Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
-            if address.is_ipv6() {
-                socket.set_only_v6(true)?;
-            }
-            socket.set_nonblocking(true)?;
-            socket.set_recv_buffer_size(SOCKET_BUFFER_BYTES)?;
-            // discv5 waits while this is full, and one dead host on the subnet can hold 208 KB.
-            socket.set_send_buffer_size(SOCKET_BUFFER_BYTES)?;
-            socket.bind(&address.into())?;
-            address = socket.local_addr()?.as_socket().expect("it is an IP socket");
-            io::Result::Ok((socket, address.port()))
-        };
-        let (first, port) = bind(ip)?;
-        Ok(match ip.is_ipv4() {
-            true => Self { ipv4: Some(first), ipv6: None, port },
-            false => {
-                let ipv4 = ip.is_unspecified().then(|| bind(Ipv4Addr::UNSPECIFIED.into()));
-                Self { ipv4: ipv4.transpose()?.map(|it| it.0), ipv6: Some(first), port }
-            }
-        })
-    }
-}
-
 /// A running discv5 service, which can be started again on the same sockets.
 pub struct Service {
     running: RwLock<Arc<Running>>,
     pub(super) seed: [u8; 32],
     /// The key that the chain knows this node by.
     pub(super) key: SecretKey,
-    sockets: Vec<Arc<UdpSocket>>,
+    port: Mutex<Port>,
+    /// Sends probes, which are no packets of discv5, from its port.
+    pub(super) side_port: Mutex<SidePort>,
+    pub(super) echoes: Echoes,
     /// Whom to ask for addresses and for reports on the chain.
     pub informants: Informants,
+}
+
+/// Discovery's port, and the sockets on it that discv5 uses at present.
+struct Port {
+    sockets: Sockets,
+    in_use: Vec<Arc<UdpSocket>>,
+    /// The addresses that those were chosen for, and the same for the side port.
+    local: Option<Addresses>,
+    side_sources: LocalAddresses,
+    is_deaf: bool,
+}
+
+impl Port {
+    /// The sockets for a machine whose `local` addresses are these. They are kept until those change.
+    fn sockets_at(&mut self, local: Addresses) -> io::Result<Vec<Arc<UdpSocket>>> {
+        if self.local.replace(local) != Some(local) {
+            let register = |socket| UdpSocket::from_std(socket).map(Arc::new);
+            self.in_use =
+                self.sockets.at(local)?.into_iter().map(register).collect::<Result<_, _>>()?;
+            self.side_sources.set(local);
+            self.set_deaf(self.is_deaf);
+        }
+        Ok(self.in_use.clone())
+    }
+
+    fn set_deaf(&mut self, is_deaf: bool) {
+        self.is_deaf = is_deaf;
+        self.in_use.iter().for_each(|socket| sockets::set_deaf((&**socket).into(), is_deaf));
+    }
 }
 
 /// One start of discv5, which fixes its IP families. It stops once it is dropped.
@@ -100,6 +97,8 @@ struct Running {
     discv5: Arc<Discv5>,
     /// An address of each family that this machine could send in.
     families: Addresses,
+    /// The addresses of the protocol's port.
+    own: Addresses,
     /// What the process had received before this start, and what discv5 has handed on since.
     spared_bytes: AtomicUsize,
     /// What the process had sent before this start, and when that was.
@@ -126,7 +125,7 @@ impl Running {
         let bound = [&ipv4, &ipv6].into_iter().flatten().filter_map(|it| it.local_addr().ok());
         let families = bound.filter(|&it| own.is_empty() || own.like(it).is_some()).collect();
         let config = ConfigBuilder::new(ListenConfig::FromSockets { ipv4, ipv6 })
-            .table_filter(|record| record::contacts(record).next().is_some())
+            .table_filter(record::filter_for(own))
             .max_nodes_response(RECORDS_MAX)
             .ban_duration(Some(BAN))
             .disable_report_discovered_peers()
@@ -139,7 +138,10 @@ impl Running {
         let events = discv5.event_stream().await.map_err(failed)?;
         let before = Discv5::metrics();
         let (spared_bytes, began) = (before.bytes_recv.into(), (before.bytes_sent, Instant::now()));
-        Ok((Arc::new(Self { discv5: Arc::new(discv5), families, spared_bytes, began }), events))
+        Ok((
+            Arc::new(Self { discv5: Arc::new(discv5), families, own, spared_bytes, began }),
+            events,
+        ))
     }
 
     fn is_worn_out(&self, is_deciding: bool) -> bool {
@@ -164,36 +166,49 @@ fn is_worn_out(intake: usize, sent: usize, age: Duration, is_deciding: bool) -> 
 }
 
 impl Service {
-    /// Starts the service of the node whose secret is `seed`, in the IP families of its `own`
-    /// addresses, with a record that has no address.
+    /// Starts the service of the node whose secret is `seed`, in the IP families of its `location`, with a
+    /// record that has no address.
     pub async fn start(
-        Sockets { ipv4, ipv6, .. }: Sockets,
+        sockets: Sockets,
         seed: [u8; 32],
-        own: Addresses,
+        location: &Location,
     ) -> io::Result<(Self, Receiver<Event>)> {
-        let register = |socket: Socket| UdpSocket::from_std(socket.into()).map(Arc::new);
-        let sockets = ipv4.into_iter().chain(ipv6).map(register).collect::<Result<Vec<_>, _>>()?;
+        let side_sources = LocalAddresses::default();
+        let side_port =
+            SidePort::new(sockets.iter(), side_sources.clone(), &Arc::default())?.into();
+        let mut port =
+            Port { sockets, in_use: Vec::new(), local: None, side_sources, is_deaf: false };
+        let in_use = port.sockets_at(location.local)?;
         let blank = Enr::empty(&record::key(&seed)).map_err(io::Error::other)?;
-        let (running, events) = Running::start(&sockets, &seed, blank, own).await?;
-        let (key, informants) = (SecretKey::from_seed(&seed), Informants::default());
-        Ok((Self { running: RwLock::new(running), seed, key, sockets, informants }, events))
+        let (running, events) = Running::start(&in_use, &seed, blank, location.protocol).await?;
+        let (key, (informants, echoes)) = (SecretKey::from_seed(&seed), Default::default());
+        let (running, port) = (running.into(), port.into());
+        Ok((Self { running, seed, key, port, side_port, echoes, informants }, events))
     }
 
-    /// Starts it again for these `own` addresses, with the record and the peers that it had.
-    pub async fn restart(&self, own: Addresses) -> io::Result<Receiver<Event>> {
-        let old = self.discv5();
-        let (new, events) = Running::start(&self.sockets, &self.seed, old.local_enr(), own).await?;
+    /// Starts it again at `location`, with the record and the peers that it had.
+    pub async fn restart(&self, location: &Location) -> io::Result<Receiver<Event>> {
+        let (old, sockets) = (self.discv5(), self.port.lock().sockets_at(location.local)?);
+        let (new, events) =
+            Running::start(&sockets, &self.seed, old.local_enr(), location.protocol).await?;
         old.table_entries_enr().into_iter().for_each(|record| _ = new.discv5.add_enr(record));
-        *self.running.write().unwrap_or_else(PoisonError::into_inner) = new;
+        *self.running.write() = new;
         Ok(events)
     }
 
+    /// The addresses of the protocol's port when discv5 was last started.
+    pub(super) fn own(&self) -> Addresses {
+        self.running().own
+    }
+
     /// Puts a `boot` node in the table. A stock one, whose record lacks Larkspur's entry, has no place
-    /// there, so it is asked for the records that it has, and those go in.
+    /// there, and nor has one at a private address. Such a one is asked for its records, and those go in.
     pub fn enter_by(&self, boot: Enr) -> impl Future<Output = ()> + use<> {
         let discv5 = self.discv5();
-        let is_stock = record::contacts(&boot).next().is_none();
-        _ = discv5.add_enr(boot.clone());
+        let is_stock = !record::filter_for(self.own())(&boot);
+        if !is_stock {
+            _ = discv5.add_enr(boot.clone());
+        }
         let asked = STOCK_DISTANCES.filter(|_| is_stock);
         let asks: Vec<_> = asked
             .map(|distance| discv5.find_node_designated_peer(boot.clone(), vec![distance]))
@@ -227,18 +242,12 @@ impl Service {
     }
 
     fn running(&self) -> Arc<Running> {
-        self.running.read().unwrap_or_else(PoisonError::into_inner).clone()
+        self.running.read().clone()
     }
 
     /// Has the kernel drop all that comes to the service, or let it through again.
     pub fn set_deaf(&self, is_deaf: bool) {
-        let kept_bytes = if is_deaf { 0 } else { u32::MAX };
-        let filter = [SockFilter::new(libc::BPF_RET as u16, 0, 0, kept_bytes)];
-        for socket in &self.sockets {
-            if let Err(error) = SockRef::from(&**socket).attach_filter(&filter) {
-                tracing::warn!(%error, "discovery's port cannot be filtered");
-            }
-        }
+        self.port.lock().set_deaf(is_deaf);
     }
 
     /// Signs a new record for `validator`, with the addresses of its two ports, and gives its text.
@@ -256,8 +265,13 @@ impl Service {
 
     /// The address at which this machine can talk to `peer`'s discovery, if they share a family.
     pub fn address_of(&self, peer: &Enr) -> Option<SocketAddr> {
-        let (ipv4, ipv6) = (peer.udp4_socket().map(Into::into), peer.udp6_socket().map(Into::into));
-        [ipv4, ipv6].into_iter().flatten().find(|&it| self.running().families.like(it).is_some())
+        self.addresses_of(peer).iter().next()
+    }
+
+    /// The addresses of `peer`'s discovery in all the families that it shares with this machine.
+    pub fn addresses_of(&self, peer: &Enr) -> Addresses {
+        let families = self.running().families;
+        record::discovery(peer).iter().filter(|&it| families.like(it).is_some()).collect()
     }
 
     /// Whether this machine would talk to `peer` at an IP address that its validator has proven. A
@@ -298,6 +312,8 @@ impl Service {
 
 #[cfg(test)]
 pub(super) mod tests {
+    use std::net::Ipv4Addr;
+
     use larkspur_wire::Contact;
 
     use super::*;
@@ -306,7 +322,10 @@ pub(super) mod tests {
     pub async fn service(seed: u8) -> (Service, Receiver<Event>) {
         let sockets = Sockets::bind(([127, 0, 0, 1], 0).into()).unwrap();
         let own = Addresses::from_iter([SocketAddr::from(([127, 0, 0, 1], sockets.port))]);
-        let (service, events) = Service::start(sockets, [seed; 32], own).await.unwrap();
+        let (service, events) =
+            Service::start(sockets, [seed; 32], &Location { protocol: own, ..Location::default() })
+                .await
+                .unwrap();
         service.publish(Validator(seed.into()), own, own);
         (service, events)
     }
@@ -316,7 +335,10 @@ pub(super) mod tests {
         let sockets = Sockets::bind(([127, 0, 0, 1], 0).into()).unwrap();
         let key = record::key(&[3; 32]);
         let boot = Enr::builder().ip4(Ipv4Addr::LOCALHOST).udp4(sockets.port).build(&key).unwrap();
-        let ipv4 = sockets.ipv4.map(|socket| Arc::new(UdpSocket::from_std(socket.into()).unwrap()));
+        let ipv4 = sockets
+            .iter()
+            .next()
+            .map(|socket| Arc::new(UdpSocket::from_std(socket.try_clone().unwrap()).unwrap()));
         let config = ConfigBuilder::new(ListenConfig::FromSockets { ipv4, ipv6: None }).build();
         let mut stock: Discv5 = Discv5::new(boot.clone(), key, config).unwrap();
         stock.start().await.unwrap();
@@ -352,7 +374,7 @@ pub(super) mod tests {
                         _ = request.respond(vec![1]);
                     } else {
                         first = Some(request);
-                        asker.restart(Addresses::default()).await.unwrap();
+                        asker.restart(&Location::default()).await.unwrap();
                     }
                 }
             };

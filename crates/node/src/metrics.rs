@@ -14,7 +14,7 @@ use larkspur_protocol::readiness::Abstention;
 use larkspur_protocol::{Backlog, Counters, DiskReply, Dropped, Event, EventKind, Input, Output};
 use larkspur_runtime::Observer;
 use larkspur_text::json::reason_name;
-use larkspur_wire::{Ground, HEADERS_BYTES, Purpose, Reason, Time, Verdict};
+use larkspur_wire::{Ground, Purpose, Reason, Time, Verdict, headers_bytes};
 use prometheus::core::Collector;
 use prometheus::{
     Gauge, HistogramOpts, HistogramVec, IntCounter, IntCounterVec, IntGauge, IntGaugeVec, Opts,
@@ -295,7 +295,9 @@ impl Meter {
 impl Observer for Meter {
     fn input(&mut self, now: Time, input: &Input) {
         match input {
-            Input::Datagram { bytes, .. } => self.0.received_bytes.inc_by(on_the_link(bytes.len())),
+            Input::Datagram { from, bytes, .. } => {
+                self.0.received_bytes.inc_by((bytes.len() + headers_bytes(*from)) as u64)
+            }
             Input::Overrun => self.0.overruns.inc(),
             Input::Disk(DiskReply::VerdictRecorded { result: Ok(synced), .. }) => {
                 self.decided(now, synced.verdict());
@@ -306,8 +308,8 @@ impl Observer for Meter {
 
     fn output(&mut self, _: Time, output: &Output) {
         match output {
-            _ if let Some((len, purpose)) = output.sends() => {
-                self.0.sent_bytes[purpose as usize].inc_by(on_the_link(len));
+            _ if let Some(((_, purpose), bytes)) = output.sends().zip(output.link_bytes()) => {
+                self.0.sent_bytes[purpose as usize].inc_by(bytes as u64);
             }
             Output::Vote(_) | Output::Event(Event { kind: EventKind::VoteDue(..), .. }) => {
                 self.0.votes.inc()
@@ -339,8 +341,4 @@ impl Observer for Meter {
 
 fn ground_label(ground: Option<Ground>) -> &'static str {
     ground.map_or("none", Ground::name)
-}
-
-fn on_the_link(payload_bytes: usize) -> u64 {
-    (payload_bytes + HEADERS_BYTES) as u64
 }

@@ -11,8 +11,8 @@
 //! - Just before its timers run, the machine has either emptied the socket or been told how long
 //!   its latest datagram waited. So it never mistakes its own absence for its peers' silence.
 //!
-//! A builder's transport has threads of its own, which seal and send what the loop gives them. While
-//! it seeds, another reads the socket, and the loop gets only what it needs.
+//! A fast uplink's transport has threads of its own, which seal and send what the loop gives them. While
+//! a builder seeds, another reads the socket, and the loop gets only what it needs.
 //!
 //! The runtime does nothing with votes and events but show them to its [`Observer`].
 
@@ -27,6 +27,7 @@ mod screener;
 mod sealing;
 mod senders;
 mod socket;
+mod spacing;
 pub mod tasks;
 #[cfg(test)]
 mod tests;
@@ -55,7 +56,10 @@ pub use self::observer::Observer;
 pub use self::screener::Screener;
 use self::sealing::Blanks;
 pub use self::senders::sender_count;
-pub use self::socket::{Received, Refusals, Socket, bind_udp};
+pub use self::socket::{
+    LocalAddresses, ReadingPort, Received, Refusals, SidePort, Socket, bind_shared, bind_udp,
+    is_local, narrow_to, route_source,
+};
 pub use self::transport::{Transport, Udp};
 use self::workers::Workers;
 pub use self::workers::{Disk, Disks};

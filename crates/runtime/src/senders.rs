@@ -1,19 +1,25 @@
-//! The threads that seal and send a builder's datagrams.
+//! The threads that seal and send the datagrams of a builder, or of a node with a fast uplink.
 //!
 //! The MAC and the system call are nine tenths of what a datagram costs. Here they are out of reach
 //! of whatever arrives, and can take as many cores as the link needs. The event loop still decides
-//! what leaves, and when.
+//! what leaves, and when. These threads only [space](crate::spacing) it evenly.
 //!
 //! Invariant: no datagram is dropped for want of a thread. If the cores are too few for the link,
 //! the loop waits, so the builder is only as slow as they are.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
+use std::num::NonZero;
+use std::sync::Arc;
+use std::time::Instant;
 use std::{io, mem};
 
+use bytes::Bytes;
 use crossbeam_channel::{Sender, bounded};
-use larkspur_wire::{Seal, Unsealed};
+use larkspur_wire::{Seal, headers_bytes};
+use parking_lot::Mutex;
 
-use super::socket::Socket;
+use super::socket::Outbox;
+use super::spacing::{BURST_BYTES, Spacing, wait_until};
 use crate::tasks;
 
 /// The rate that one thread is counted on for, even if no two datagrams have the same recipient.
@@ -23,7 +29,11 @@ const BATCH_DATAGRAMS: usize = 64;
 /// The most batches that wait for a thread: 5 ms of a link of 10 Gbit/s, which is the pacer's lead.
 const BATCHES_MAX: usize = 64;
 
-type Batch = Vec<(SocketAddr, Unsealed)>;
+/// Where a datagram goes, and from which address if not the system's choice.
+pub(super) type Route = (SocketAddr, Option<IpAddr>);
+
+/// Datagrams, each with what fills in its tag if that is blank.
+type Batch = Vec<(Route, Bytes, Option<Seal>)>;
 
 /// How many threads should send for a builder with this uplink and so many cores. Half of the
 /// cores at most, because the others make the strands.
@@ -32,34 +42,45 @@ pub fn sender_count(up_bits_per_s: u64, cores: usize) -> usize {
 }
 
 /// The event loop's end of the threads. They stop once it is dropped and all is sent.
-#[derive(Debug)]
 pub(super) struct Senders {
-    batches: Sender<Batch>,
+    batches: Sender<(Instant, Batch)>,
     next: Batch,
 }
 
+impl std::fmt::Debug for Senders {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("Senders")
+    }
+}
+
 impl Senders {
-    /// Starts `count` threads that send from the port of `socket`.
-    pub(super) fn start(socket: &Socket, count: usize) -> io::Result<Self> {
-        let (batches, queue) = bounded::<Batch>(BATCHES_MAX);
-        for _ in 0..count {
-            let (queue, mut outbox) = (queue.clone(), socket.patient_outbox());
+    /// Starts a thread for each of `outboxes`, which share an uplink of this rate.
+    pub(super) fn start(outboxes: Vec<Outbox>, up_bits_per_s: u64) -> io::Result<Self> {
+        let (batches, queue) = bounded::<(Instant, Batch)>(BATCHES_MAX);
+        let spacing = Arc::new(Mutex::new(Spacing::new(up_bits_per_s, Instant::now())));
+        for mut outbox in outboxes {
+            let (queue, spacing) = (queue.clone(), spacing.clone());
             tasks::spawn_thread("sender", move || {
-                for batch in queue {
-                    let (addresses, mut blanks): (Vec<_>, _) =
-                        batch.into_iter().map(|(to, datagram)| (to, datagram.split())).unzip();
-                    let sealed = addresses.into_iter().zip(Seal::fill_in(&mut blanks));
-                    sealed.for_each(|(to, bytes)| outbox.send(to, bytes));
-                    outbox.flush();
+                // By default a sleep may last 50 µs longer, which is half the gap between two bursts.
+                _ = rustix::thread::set_current_timer_slack(NonZero::new(1));
+                for (handed_at, batch) in queue {
+                    let mut datagrams = seal(batch);
+                    while let (count @ 1.., bytes) = first_burst(&datagrams) {
+                        let leaves_at = spacing.lock().book(handed_at, bytes, Instant::now());
+                        wait_until(leaves_at);
+                        let burst = datagrams.drain(..count);
+                        burst.for_each(|((to, from), bytes)| outbox.send(to, from, bytes));
+                        outbox.flush();
+                    }
                 }
             })?;
         }
         Ok(Self { batches, next: Vec::with_capacity(BATCH_DATAGRAMS) })
     }
 
-    /// Hands a datagram over, by the next [`Senders::flush`] at the latest.
-    pub(super) fn send(&mut self, to: SocketAddr, datagram: Unsealed) {
-        self.next.push((to, datagram));
+    /// Hands a datagram over, by the next [`Senders::flush`] at the latest. A `seal` fills in its tag.
+    pub(super) fn send(&mut self, route: Route, bytes: Bytes, seal: Option<Seal>) {
+        self.next.push((route, bytes, seal));
         if self.next.len() == BATCH_DATAGRAMS {
             self.flush();
         }
@@ -69,7 +90,44 @@ impl Senders {
     pub(super) fn flush(&mut self) {
         if !self.next.is_empty() {
             let batch = mem::replace(&mut self.next, Vec::with_capacity(BATCH_DATAGRAMS));
-            self.batches.send(batch).expect("a sending thread ends only by a panic");
+            self.batches
+                .send((Instant::now(), batch))
+                .expect("a sending thread ends only by a panic");
         }
     }
+}
+
+/// Fills in the blank tags of a batch side by side, and keeps its order.
+fn seal(batch: Batch) -> Vec<(Route, Bytes)> {
+    let mut blanks = Vec::with_capacity(batch.len());
+    let set_aside = |(route, bytes, seal)| match seal {
+        Some(seal) => {
+            blanks.push((bytes, seal));
+            (route, None)
+        }
+        None => (route, Some(bytes)),
+    };
+    let places = Vec::from_iter(batch.into_iter().map(set_aside));
+    let mut sealed = Seal::fill_in(&mut blanks);
+    let fill = |(route, bytes): (_, Option<_>)| Some((route, bytes.or_else(|| sealed.next())?));
+    places.into_iter().filter_map(fill).collect()
+}
+
+/// How many of `datagrams` leave together, and their bytes on the link. A burst ends before a run for one
+/// recipient that would not fit, since the kernel takes a whole run for the price of one datagram.
+fn first_burst(datagrams: &[(Route, Bytes)]) -> (usize, usize) {
+    let link_bytes = |((to, _), bytes): &(Route, Bytes)| bytes.len() + headers_bytes(*to);
+    let (mut count, mut bytes) = (0, 0);
+    for run in datagrams.chunk_by(|a, b| a.0 == b.0) {
+        if count > 0 && bytes + run.iter().map(link_bytes).sum::<usize>() > BURST_BYTES {
+            break;
+        }
+        for datagram in run {
+            if count > 0 && bytes + link_bytes(datagram) > BURST_BYTES {
+                return (count, bytes);
+            }
+            (count, bytes) = (count + 1, bytes + link_bytes(datagram));
+        }
+    }
+    (count, bytes)
 }

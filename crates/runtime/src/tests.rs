@@ -91,7 +91,7 @@ fn datagrams_come_back_in_order_across_batches() {
 fn runs_arrive_as_the_datagrams_that_were_sent() {
     let (clients, mut socket) =
         ([client(), client()], Socket::bind(([127, 0, 0, 1], 0).into()).unwrap());
-    socket.send_from([127, 0, 0, 2].into());
+    socket.local_addresses().set(std::net::SocketAddr::from(([127, 0, 0, 2], 0)).into());
     // Longer than a packet holds, broken by a length and by an address, and of empty datagrams.
     let runs = [(0, 1472, 50), (0, 700, 2), (1, 700, 3), (0, 700, 1), (1, 0, 2)];
     let datagrams = runs.into_iter().flat_map(|(to, len, count)| vec![(to, len); count]).zip(0..);
@@ -117,7 +117,7 @@ fn a_run_that_cannot_be_one_packet_goes_as_single_datagrams() {
 #[test]
 fn sending_threads_seal_every_datagram_once_and_send_it_from_the_listening_port() {
     let udp = Udp::bind(([127, 0, 0, 1], 0).into()).unwrap();
-    let (client, mut udp) = (client(), udp.with_senders(3).unwrap());
+    let (client, mut udp) = (client(), udp.with_senders(3, 1_000_000_000).unwrap());
     let (sender, recipient) = (Validator(1), Validator(2));
     let channel = Channel { secret: [1; 32], chain: [2; 32], sender, recipient };
     let datagram = |slot| channel.prepare(0, 0, &Message::Done { slot });

@@ -1,11 +1,12 @@
 //! A machine's network and clock, behind one seam.
 
 use std::io;
-use std::net::{IpAddr, SocketAddr, UdpSocket};
+use std::net::{SocketAddr, UdpSocket};
 use std::os::fd::AsFd;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use larkspur_protocol::tuning::endpoint::PACER_LEAD;
 use larkspur_protocol::{Input, Screen};
 use larkspur_wire::{Time, Unsealed};
 
@@ -14,7 +15,12 @@ use super::clock::system_time;
 use super::handle::{InputSender, Waker};
 use super::screener::Screener;
 use super::senders::Senders;
-use super::socket::{Received, Refusals, Socket, bind_udp};
+use super::socket::{
+    LocalAddresses, ReadingPort, Received, Refusals, SidePort, Socket, bind_shared,
+};
+
+/// The shallowest queue, or the smallest bucket of a policer, that a path is expected to have.
+const QUEUE_BYTES_MIN: f64 = 16e3;
 
 /// Where a machine's datagrams and its time come from.
 pub trait Transport {
@@ -48,7 +54,7 @@ pub trait Transport {
         self.send(to, datagram.seal());
     }
 
-    /// Sends a datagram from a port to which nobody sends, so that no NAT takes it for a reply. A
+    /// Sends a datagram from a port to which no machine sends, so that no NAT takes it for a reply. A
     /// transport with no NAT anywhere need not tell the two ports apart.
     fn send_as_stranger(&mut self, to: SocketAddr, bytes: Bytes) {
         self.send(to, bytes);
@@ -69,8 +75,8 @@ pub trait Transport {
 #[derive(Debug)]
 pub struct Udp {
     socket: Socket,
-    /// The socket of [`Transport::send_as_stranger`]. Nothing is read from it.
-    side_socket: UdpSocket,
+    /// The port of [`Transport::send_as_stranger`].
+    side_port: SidePort,
     senders: Option<Senders>,
     screener: Option<Screener>,
     batching: Batching,
@@ -81,10 +87,25 @@ pub struct Udp {
 impl Udp {
     /// Listens on `address`.
     pub fn bind(address: SocketAddr) -> io::Result<Self> {
-        let socket = Socket::bind(address)?;
-        let side_socket = bind_udp(SocketAddr::new(address.ip(), 0))?;
+        Self::new(Socket::bind(address)?)
+    }
+
+    /// A reader's socket on a builder's `port`.
+    pub fn on(port: &ReadingPort) -> io::Result<Self> {
+        Self::new(port.open())
+    }
+
+    /// Lets a reader share this port. It must be called once, before anything is sent.
+    pub fn reading_port(&self) -> io::Result<ReadingPort> {
+        self.socket.reading_port()
+    }
+
+    fn new(socket: Socket) -> io::Result<Self> {
+        let any_port = bind_shared(SocketAddr::new(socket.address()?.ip(), 0), false)?;
+        let side_port =
+            SidePort::new([&any_port], socket.local_addresses().clone(), socket.refusals())?;
         let batching = Batching::EAGER;
-        Ok(Self { socket, side_socket, senders: None, screener: None, batching, is_busy: false })
+        Ok(Self { socket, side_port, senders: None, screener: None, batching, is_busy: false })
     }
 
     /// Makes this socket a node's, which accepts a few milliseconds of delay for far fewer
@@ -93,15 +114,35 @@ impl Udp {
         Ok(Self { batching: Batching::frugal(self.socket.buffer_bytes()?), ..self })
     }
 
-    /// Sends from `ip`, as [`Socket::send_from`] does.
-    pub fn send_from(&mut self, ip: IpAddr) {
-        self.socket.send_from(ip);
+    /// Sends as a stranger from the port of the [shared](bind_shared) `sockets`, and no longer from one that
+    /// the system has chosen and that no firewall knows.
+    pub fn send_aside_from<'a>(
+        &mut self,
+        sockets: impl IntoIterator<Item = &'a UdpSocket>,
+    ) -> io::Result<()> {
+        self.side_port = SidePort::new(sockets, self.local_addresses(), self.socket.refusals())?;
+        Ok(())
     }
 
-    /// Makes this socket a builder's, on which `count` threads seal and send. They keep the source
-    /// address that it has now.
-    pub fn with_senders(self, count: usize) -> io::Result<Self> {
-        Ok(Self { senders: Some(Senders::start(&self.socket, count)?), ..self })
+    /// The addresses from which both ports send all but answers.
+    pub fn local_addresses(&self) -> LocalAddresses {
+        self.socket.local_addresses().clone()
+    }
+
+    /// Makes this socket a builder's, on which `count` threads seal and send, evenly at this rate.
+    pub fn with_senders(self, count: usize, up_bits_per_s: u64) -> io::Result<Self> {
+        let outboxes = (0..count).map(|_| self.socket.another_outbox(true)).collect();
+        Ok(Self { senders: Some(Senders::start(outboxes, up_bits_per_s)?), ..self })
+    }
+
+    /// Has a thread send a node's datagrams evenly at this rate, if what the node gives out at a time would
+    /// overflow a shallow queue. A slower node saves the wake-ups.
+    pub fn spaced(self, up_bits_per_s: u64) -> io::Result<Self> {
+        if up_bits_per_s as f64 / 8.0 * PACER_LEAD.as_secs_f64() <= QUEUE_BYTES_MIN {
+            return Ok(self);
+        }
+        let senders = Senders::start(vec![self.socket.another_outbox(false)], up_bits_per_s)?;
+        Ok(Self { senders: Some(senders), ..self })
     }
 
     /// The socket itself, for use before the machine runs.
@@ -137,7 +178,9 @@ impl Transport for Udp {
             cov_mark::hit!(socket_has_overflowed);
             return Ok(Some(Input::Overrun));
         }
-        let Some(Received { from, bytes, at }) = self.socket.receive()? else { return Ok(None) };
+        let Some(Received { from, bytes, at, .. }) = self.socket.receive()? else {
+            return Ok(None);
+        };
         self.is_busy = true;
         Ok(Some(Input::Datagram { from, bytes, waited: system_time().since(at) }))
     }
@@ -147,7 +190,10 @@ impl Transport for Udp {
     }
 
     fn send(&mut self, to: SocketAddr, bytes: Bytes) {
-        self.socket.send(to, bytes);
+        match &mut self.senders {
+            Some(senders) => senders.send((to, self.socket.source_for(to)), bytes, None),
+            None => self.socket.send(to, bytes),
+        }
     }
 
     fn has_senders(&self) -> bool {
@@ -156,24 +202,16 @@ impl Transport for Udp {
 
     fn seal_and_send(&mut self, to: SocketAddr, datagram: Unsealed) {
         match &mut self.senders {
-            Some(senders) => senders.send(to, datagram),
+            Some(senders) => {
+                let (bytes, seal) = datagram.split();
+                senders.send((to, self.socket.source_for(to)), bytes, Some(seal));
+            }
             None => self.socket.send(to, datagram.seal()),
         }
     }
 
     fn send_as_stranger(&mut self, to: SocketAddr, bytes: Bytes) {
-        let sent = self.side_socket.send_to(&bytes, to).or_else(|error| {
-            if error.kind() != io::ErrorKind::WouldBlock {
-                return Err(error);
-            }
-            // It may be full of hellos to dead hosts on this subnet, which stay for 3 s.
-            self.side_socket = bind_udp(SocketAddr::new(self.address()?.ip(), 0))?;
-            self.side_socket.send_to(&bytes, to)
-        });
-        if let Err(error) = sent {
-            self.socket.refusals().count_elsewhere();
-            tracing::debug!(%to, %error, "datagram refused");
-        }
+        self.side_port.send(to, bytes);
     }
 
     fn screen(&mut self, screen: Option<Box<Screen>>, deliver: InputSender) {

@@ -1,5 +1,7 @@
 //! The numbers that are part of the wire format. All nodes of a network must agree on them.
 
+use std::net::SocketAddr;
+
 use larkspur_grid::{CELL_BYTES, PIECE_BYTES_MAX, Side};
 
 /// Columns in a lane, which is also the narrowest band. No grid has more than 128 lanes.
@@ -72,6 +74,11 @@ pub const SLOT_NUMBER_MAX: u64 = u32::MAX as u64;
 
 /// The IPv4 and UDP headers, which count against a link like any other byte.
 pub const HEADERS_BYTES: usize = 28;
+
+/// The IP and UDP headers of a datagram to or from `address`. IPv6's are 20 B longer.
+pub const fn headers_bytes(address: SocketAddr) -> usize {
+    if address.is_ipv6() { HEADERS_BYTES + 20 } else { HEADERS_BYTES }
+}
 
 /// The largest payload that fits a 1,500 B packet.
 pub const DATAGRAM_BYTES_MAX: usize = 1500 - HEADERS_BYTES;

@@ -5,7 +5,7 @@
 //! | [`Source`] | When |
 //! |---|---|
 //! | the operator | `public_ip` is set, or `listen` has an IP address |
-//! | the network interface | its address is a public one, as any global IPv6 address is |
+//! | the network interface | the stable address on the route to the boot nodes is public, as any global IPv6 address is |
 //! | the router | it maps the ports by UPnP, NAT-PMP or PCP, and its own address is public |
 //! | nobody | The IP address is left unspecified, and each peer finds it out for itself. |
 //!
@@ -14,10 +14,12 @@
 mod lease;
 mod router;
 
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::time::Duration;
 
 use larkspur_chain_view::location::{Location, Source};
+use larkspur_runtime::{is_local, route_source};
+use larkspur_wire::{Addresses, is_public};
 
 use self::router::Router;
 
@@ -26,6 +28,15 @@ pub const LOOK_EVERY: Duration = Duration::from_secs(2);
 /// The same while a slot is being decided. Until a node has noticed that it has moved, it loses
 /// what is sent to its old address, so this is well under a round trip.
 pub const LOOK_EVERY_IN_A_SLOT: Duration = Duration::from_millis(150);
+
+/// Addresses that stand for the Internet where no boot node does. Only their routes are looked up. The first
+/// of each family is for documentation, so a host may have a null route for it.
+const ANYWHERE: [IpAddr; 4] = [
+    IpAddr::V4(Ipv4Addr::new(192, 0, 2, 1)),
+    IpAddr::V4(Ipv4Addr::new(1, 0, 0, 0)),
+    IpAddr::V6(Ipv6Addr::new(0x2001, 0xdb8, 0, 0, 0, 0, 0, 1)),
+    IpAddr::V6(Ipv6Addr::new(0x2000, 0, 0, 0, 0, 0, 0, 0)),
+];
 
 /// One UDP port of this machine.
 #[derive(Clone, Copy, Debug)]
@@ -45,6 +56,8 @@ pub struct Settings {
     pub public_ip: Option<IpAddr>,
     /// The protocol's port, and then discovery's if it runs.
     pub ports: Vec<Port>,
+    /// The addresses of the boot nodes. The route to them shows which interface faces the network.
+    pub boot: Vec<IpAddr>,
     /// Whether to ask the router to map them.
     pub maps_ports: bool,
 }
@@ -74,7 +87,11 @@ impl Locator {
             found.iter().filter_map(address).collect()
         };
         let source = found.first().map_or(Source::Nobody, |&(.., source)| source);
-        Location { protocol: port(0), discovery: port(1), source }
+        let (protocol, listen): (Addresses, _) =
+            (port(0), SocketAddr::new(self.settings.listen, 0));
+        // A socket that is bound to one address takes answers nowhere else.
+        let local = [listen].into_iter().chain(protocol.iter()).filter(|it| is_local(it.ip()));
+        Location { protocol, discovery: port(1), local: local.collect(), source }
     }
 
     /// Gives the router its mappings back, and asks for no more.
@@ -92,15 +109,17 @@ impl Locator {
         if let Some(ip) = self.configured(IpAddr::is_ipv4) {
             return Some((ip, forwarded, Source::Operator));
         }
-        let IpAddr::V4(local) = outgoing_ip(Ipv4Addr::new(192, 0, 2, 1).into())? else {
+        let IpAddr::V4(local) = self.outgoing_ip(IpAddr::is_ipv4)? else {
             return None;
         };
-        if is_public(local) {
+        if is_public(local.into()) {
             return Some((local.into(), forwarded, Source::Interface));
         }
         let unknown = Ipv4Addr::UNSPECIFIED.into();
         Some(match if *maps_ports { self.router.map(local).await } else { None } {
-            Some(it) if is_public(it.ip) => (it.ip.into(), it.ports, Source::Router(it.protocol)),
+            Some(it) if is_public(it.ip.into()) => {
+                (it.ip.into(), it.ports, Source::Router(it.protocol))
+            }
             Some(it) => (unknown, it.ports, Source::SecondNat(it.ip)),
             None => (unknown, forwarded, Source::Nobody),
         })
@@ -114,9 +133,17 @@ impl Locator {
         if let Some(ip) = self.configured(IpAddr::is_ipv6) {
             return Some((ip, ports, Source::Operator));
         }
-        let local = outgoing_ip(Ipv6Addr::new(0x2001, 0xdb8, 0, 0, 0, 0, 0, 1).into())?;
-        let is_global = matches!(local, IpAddr::V6(ip) if ip.segments()[0] >> 13 == 1);
-        is_global.then_some((local, ports, Source::Interface))
+        let local = self.outgoing_ip(IpAddr::is_ipv6)?;
+        is_public(local).then_some((local, ports, Source::Interface))
+    }
+
+    /// The address of one family that this machine sends from: to a public boot node, or else to the Internet,
+    /// or else to a boot node in a private network.
+    fn outgoing_ip(&self, is_of_family: fn(&IpAddr) -> bool) -> Option<IpAddr> {
+        let remote = self.settings.boot.iter().copied().filter(|&ip| !is_local(ip));
+        let (public, private) = (remote.clone().filter(|&ip| is_public(ip)), remote);
+        let landmarks = public.chain(ANYWHERE).chain(private);
+        landmarks.filter(is_of_family).find_map(|ip| route_source(ip).ok())
     }
 
     /// The operator's address of one family.
@@ -124,26 +151,6 @@ impl Locator {
         let Settings { listen, public_ip, .. } = self.settings;
         public_ip.into_iter().chain([listen]).find(|ip| is_of_family(ip) && !ip.is_unspecified())
     }
-}
-
-/// The address that this machine would send from to reach `remote`, if it has a route there.
-/// Connecting a UDP socket sends nothing.
-fn outgoing_ip(remote: IpAddr) -> Option<IpAddr> {
-    let any: IpAddr =
-        if remote.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
-    let socket = UdpSocket::bind((any, 0)).ok()?;
-    socket.connect((remote, 9)).and_then(|()| socket.local_addr()).ok().map(|it| it.ip())
-}
-
-/// Whether `ip` can be reached from the Internet, as far as its number shows.
-fn is_public(ip: Ipv4Addr) -> bool {
-    // Carriers' NATs (RFC 6598), and the near end of a DS-Lite or 464XLAT tunnel (RFC 7335).
-    let is_a_carriers = matches!(ip.octets(), [100, 64..128, ..] | [192, 0, 0, _]);
-    !(ip.is_private()
-        || ip.is_loopback()
-        || ip.is_link_local()
-        || ip.is_unspecified()
-        || is_a_carriers)
 }
 
 #[cfg(test)]
@@ -155,8 +162,8 @@ mod tests {
         let ports =
             vec![Port { local: 9300, public: Some(40000) }, Port { local: 9301, public: None }];
         let (listen, public_ip) = ([0; 4].into(), Some([192, 0, 2, 7].into()));
-        let settings = Settings { listen, public_ip, ports, maps_ports: false };
-        let Location { protocol, discovery, source } =
+        let settings = Settings { listen, public_ip, ports, boot: Vec::new(), maps_ports: false };
+        let Location { protocol, discovery, source, .. } =
             Locator::new(settings, &[0; 32]).locate().await;
         assert_eq!(format!("{protocol}, {discovery}"), "192.0.2.7:40000, 192.0.2.7:9301");
         assert_eq!(source, Source::Operator);

@@ -23,7 +23,7 @@ use larkspur_protocol::{
     Retrieved, View,
 };
 use larkspur_rollup::bundle::Table;
-use larkspur_runtime::{Transport, Udp, Waker, system_time};
+use larkspur_runtime::{ReadingPort, Transport, Udp, Waker, system_time};
 use larkspur_wire::{Contact, Decision, Header, Network, SecretKey, Time};
 use tokio::sync::{Semaphore, oneshot};
 use tokio::time::{sleep, timeout};
@@ -61,7 +61,7 @@ pub fn read_from_custodians(
     read: Read,
     mut show: impl FnMut(Progress),
 ) -> io::Result<Result<Retrieved, ReadError>> {
-    read_steered(network, (peers, false), bits_per_s, read, |reader, _, _| {
+    read_steered(network, bind_for(peers, false)?, bits_per_s, read, |reader, _, _| {
         show(reader.progress());
         Ok(())
     })
@@ -71,12 +71,12 @@ pub fn read_from_custodians(
 /// An error from it ends the read.
 fn read_steered(
     network: Network,
-    (peers, needs_ipv6): (Arc<AddressBook>, bool),
+    (mut udp, peers): (Udp, Arc<AddressBook>),
     bits_per_s: u64,
     read: Read,
     mut steer: impl FnMut(&mut Reader, Time, SocketAddr) -> io::Result<()>,
 ) -> io::Result<Result<Retrieved, ReadError>> {
-    let ((mut udp, peers), waker) = (bind_for(peers, needs_ipv6)?, Waker::new()?);
+    let waker = Waker::new()?;
     let address = udp.address()?;
     let mut reader = new_reader(network, peers, bits_per_s, read);
     // A reader has only timers, so it goes by a clock that never steps.
@@ -244,6 +244,8 @@ impl Setbacks {
 pub struct Peers {
     /// The node in this process, which no list of peers has.
     own: Option<Contact>,
+    /// The port to read from, if not a new one for each read.
+    port: Option<ReadingPort>,
     network: Network,
     state: NodeState,
     link: Arc<Link>,
@@ -258,6 +260,7 @@ impl Peers {
         let threads = std::array::from_fn(|_| Arc::new(Semaphore::new(READS_MAX)));
         Self {
             own: None,
+            port: None,
             network,
             state,
             link: Link::new(bits_per_s),
@@ -270,6 +273,11 @@ impl Peers {
     /// Has it ask the node in this process too.
     pub fn beside(self, own: Option<Contact>) -> Self {
         Self { own, ..self }
+    }
+
+    /// Has it read from `port`, which serves one read at a time.
+    pub fn through(self, port: ReadingPort) -> Self {
+        Self { port: Some(port), ..self }
     }
 
     fn threads(&self, class: ReadClass) -> &Arc<Semaphore> {
@@ -318,7 +326,7 @@ impl Custodians for Peers {
             None => peers,
         };
         let (slot, link) = (read.slot.slot, self.link.clone());
-        let state = self.state.clone();
+        let (state, port) = (self.state.clone(), self.port.clone());
         // The caller's shares end with this call, so the read must not outlive it.
         let (caller, _waiting) = oneshot::channel::<()>();
         let outcome = tokio::task::spawn_blocking(move || {
@@ -332,30 +340,33 @@ impl Custodians for Peers {
             let on_link = |share: u64| {
                 Duration::from_secs_f64(8.0 * bytes.len() as f64 / share.max(1) as f64)
             };
-            let outcome =
-                read_steered(network, (peers, needs_ipv6), share, read, |reader, now, socket| {
-                    if caller.is_closed() {
-                        return Err(io::ErrorKind::Interrupted.into());
-                    }
-                    let due = running.bits_per_s();
-                    if due != share {
-                        (share, least) = (due, least.min(due));
-                        reader.set_link(now, LinkRates::new(share, share));
-                    }
-                    // Reads with equal shares end together, and must not all run out of time together.
-                    reader.set_patience((3 * on_link(least)).clamp(patience, 4 * patience));
-                    if began.elapsed() >= relist_after {
-                        relist_after = began.elapsed() + RELIST_EVERY;
-                        let lists = state.read(|it| match &it.peer_lists[..] {
-                            [] => vec![it.peers.clone()],
-                            lists => lists.to_vec(),
-                        });
-                        let can_reach =
-                            if socket.is_ipv4() { SocketAddr::is_ipv4 } else { |_: &_| true };
-                        reader.also_try(lists, can_reach);
-                    }
-                    Ok(())
-                });
+            let socket = match &port {
+                Some(port) => (Udp::on(port)?, peers),
+                None => bind_for(peers, needs_ipv6)?,
+            };
+            let outcome = read_steered(network, socket, share, read, |reader, now, socket| {
+                if caller.is_closed() {
+                    return Err(io::ErrorKind::Interrupted.into());
+                }
+                let due = running.bits_per_s();
+                if due != share {
+                    (share, least) = (due, least.min(due));
+                    reader.set_link(now, LinkRates::new(share, share));
+                }
+                // Reads with equal shares end together, and must not all run out of time together.
+                reader.set_patience((3 * on_link(least)).clamp(patience, 4 * patience));
+                if began.elapsed() >= relist_after {
+                    relist_after = began.elapsed() + RELIST_EVERY;
+                    let lists = state.read(|it| match &it.peer_lists[..] {
+                        [] => vec![it.peers.clone()],
+                        lists => lists.to_vec(),
+                    });
+                    let can_reach =
+                        if socket.is_ipv4() { SocketAddr::is_ipv4 } else { |_: &_| true };
+                    reader.also_try(lists, can_reach);
+                }
+                Ok(())
+            });
             let overdue = began.elapsed().saturating_sub(PROMPT + 2 * on_link(least));
             let delay = match outcome {
                 Ok(Ok(_)) => overdue,

@@ -138,16 +138,16 @@ impl<'a> Shaper<'a> {
         let link = idle_link(participants.population(), who, shaping);
         let any = SocketAddr::from((Ipv4Addr::UNSPECIFIED, 0));
         let mut address = participants.contact(who).map_or(any, |contact| contact.address);
-        let own_ip = address.ip();
+        let own = address;
         let has_both = participants.addresses(who, address).iter().any(|it| it.is_ipv6());
         if has_both {
             address.set_ip(Ipv6Addr::UNSPECIFIED.into());
         } else if !address.ip().is_loopback() {
             address.set_ip(any.ip());
         }
-        let mut socket = Socket::bind(address)?;
-        if has_both {
-            socket.send_from(own_ip);
+        let socket = Socket::bind(address)?;
+        if has_both && larkspur_runtime::is_local(own.ip()) {
+            socket.local_addresses().set(own.into());
         }
         let batching = if let Who::Node(node) = who {
             set_socket_recv_buffer_size(&socket, participants.population().rmem_max(node))?;

@@ -7,10 +7,10 @@ use std::time::Duration;
 
 use larkspur_chain_view::location::{Location, Source};
 use larkspur_chain_view::state::NodeState;
-use larkspur_discovery::Sockets;
 use larkspur_discovery::nat::{LOOK_EVERY, LOOK_EVERY_IN_A_SLOT, Locator, Port, Settings};
+use larkspur_discovery::{Sockets, record};
 use larkspur_protocol::Input;
-use larkspur_runtime::{InputSender, system_time};
+use larkspur_runtime::{InputSender, LocalAddresses, system_time};
 use tokio::runtime::Runtime;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout};
@@ -49,13 +49,15 @@ pub(super) fn locator(
     discovery_port: Option<u16>,
     maps_ports: bool,
     secret: &[u8; 32],
-) -> Locator {
+) -> Result<Locator, InvalidSetting> {
     let protocol = Port { local: bound.port(), public: config.link.public_port };
     let discovery =
         discovery_port.map(|local| Port { local, public: config.discovery.public_port });
     let ports = [protocol].into_iter().chain(discovery).collect();
     let (listen, public_ip) = (bound.ip(), config.link.public_ip);
-    Locator::new(Settings { listen, public_ip, ports, maps_ports }, secret)
+    let boot = config.discovery.boot_records()?;
+    let boot = boot.iter().flat_map(|it| record::discovery(it).iter()).map(|it| it.ip()).collect();
+    Ok(Locator::new(Settings { listen, public_ip, ports, boot, maps_ports }, secret))
 }
 
 /// A locator that is shared between the task that [follows](follow) it and the end of the process.
@@ -72,8 +74,15 @@ impl Drop for Mappings {
     }
 }
 
-/// Looks for changes of address for as long as the machine runs, and passes them on.
-pub(super) async fn follow(locator: SharedLocator, state: NodeState, send_input: InputSender) {
+/// Looks for changes of address for as long as the machine runs, and passes them on, to its socket's
+/// `sources` too. A member that `must_be_sure` of its address keeps the last one while it has no other.
+pub(super) async fn follow(
+    locator: SharedLocator,
+    must_be_sure: bool,
+    sources: LocalAddresses,
+    state: NodeState,
+    send_input: InputSender,
+) {
     let mut looked_at = Instant::now();
     loop {
         sleep(LOOK_EVERY_IN_A_SLOT).await;
@@ -82,8 +91,13 @@ pub(super) async fn follow(locator: SharedLocator, state: NodeState, send_input:
             continue;
         }
         looked_at = Instant::now();
-        let location = locator.lock().await.locate().await;
-        if location != state.read(|snapshot| snapshot.location) {
+        let mut location = locator.lock().await.locate().await;
+        let before = state.read(|snapshot| snapshot.location);
+        if must_be_sure && !location.protocol.are_sure() {
+            location = Location { local: location.local, ..before };
+        }
+        if location != before {
+            sources.set(location.local);
             announce(&state, location);
             if send_input(Input::Addresses(location.protocol)).is_err() {
                 return;
@@ -110,8 +124,6 @@ pub(super) fn announce(state: &NodeState, location: Location) {
 
 /// The address at which a reader on this machine reaches the protocol's port, and is answered from.
 pub(super) fn from_this_host(link: &super::config::Link) -> SocketAddr {
-    let is_own = |ip: &std::net::IpAddr| std::net::UdpSocket::bind((*ip, 0)).is_ok();
-    let mut named = [link.listen.ip()].into_iter().chain(link.public_ip);
-    let ip = named.find(|ip| !ip.is_unspecified() && is_own(ip));
+    let ip = Some(link.listen.ip()).filter(|ip| !ip.is_unspecified());
     SocketAddr::new(ip.unwrap_or([127, 0, 0, 1].into()), link.listen.port())
 }

@@ -4,14 +4,14 @@
 //! The consensus client gives each slot to one process, and the announcement names its address. A process also
 //! notes its slots on its disk, and leaves alone any that the validators show a rival to have claimed.
 
-use std::net::{SocketAddr, UdpSocket};
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use larkspur_builder::{OfferServer, OwnBlobs};
 use larkspur_chain_view::state::NodeState;
 use larkspur_protocol::{Builder, DiskError, Endpoint, Input};
-use larkspur_runtime::{Handle, InputSender, slot_start, system_time};
+use larkspur_runtime::{Handle, InputSender, is_local, slot_start, system_time};
 use larkspur_wire::{Addresses, Validator};
 use tokio::task::{block_in_place, spawn_blocking};
 use tokio::time::{sleep, timeout};
@@ -35,14 +35,11 @@ pub(super) struct Publishing {
 /// Whether `named` is the address of a process that is `bound` so, and has these `public` addresses.
 fn is_own(named: SocketAddr, bound: SocketAddr, public: Addresses) -> bool {
     let named = SocketAddr::new(named.ip().to_canonical(), named.port());
-    // A host sends to an address of its own from that address. Connecting sends nothing, and binding
-    // would prove nothing on a host that may bind any address, as those with failover often may.
-    let is_local = || {
-        let socket = UdpSocket::bind((bound.ip(), 0))?;
-        socket.connect(named)?;
-        socket.local_addr().map(|source| source.ip().to_canonical() == named.ip())
+    let listens = match bound.ip().is_unspecified() {
+        true => (bound.is_ipv6() || named.is_ipv4()) && is_local(named.ip()),
+        false => bound.ip().to_canonical() == named.ip(),
     };
-    public.contains(named) || (named.port() == bound.port() && is_local().unwrap_or(false))
+    public.contains(named) || (named.port() == bound.port() && listens)
 }
 
 /// Gives a builder its blob at the start of each of its slots.

@@ -198,6 +198,12 @@ impl Output {
         (Self::Send { to, bytes, purpose }, Some(seal))
     }
 
+    /// What the datagram that this sends takes on the link, with the headers of its IP family.
+    pub fn link_bytes(&self) -> Option<usize> {
+        let (Self::Send { to, .. } | Self::SealAndSend { to, .. }) = self else { return None };
+        Some(self.sends()?.0 + larkspur_wire::headers_bytes(*to))
+    }
+
     /// The length of the datagram that this sends, if it sends one, and what that is for.
     pub fn sends(&self) -> Option<(usize, Purpose)> {
         match self {

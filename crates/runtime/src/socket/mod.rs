@@ -1,7 +1,10 @@
 //! A UDP socket that moves datagrams in batches, and knows when each arrived and when any was lost.
 
 mod outbox;
+mod ports;
 mod refusals;
+mod side_port;
+mod sources;
 #[allow(unsafe_code)]
 mod sys;
 
@@ -12,13 +15,17 @@ use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use socket2::{Domain, SockRef, Type};
+use larkspur_wire::Datagram;
+use socket2::SockRef;
 
-use self::outbox::Outbox;
+pub(super) use self::outbox::Outbox;
+pub use self::ports::{bind_shared, bind_udp, narrow_to};
 pub use self::refusals::Refusals;
+pub use self::side_port::SidePort;
+use self::sources::Sources;
+pub use self::sources::{LocalAddresses, is_local, route_source};
 use self::sys::BATCH;
 pub use self::sys::Received;
-use super::batching::SOCKET_BUFFER_BYTES;
 
 /// A UDP socket that never blocks.
 #[derive(Debug)]
@@ -29,32 +36,47 @@ pub struct Socket {
     /// Whether the last batch emptied the kernel's queue, so that asking again can be saved.
     drained: bool,
     outbox: Outbox,
+    sources: Sources,
     /// The kernel's count of drops before the last batch, and whether its queue was crowded then.
     last_look: (u32, bool),
     /// The drops for want of room that are yet to be reported.
     overflows: u32,
 }
 
+/// A second socket on the port of a [`Socket`], at which the answers to a reader arrive. One reader at a time
+/// can use it, and needs no port that a firewall does not know.
+#[derive(Clone, Debug)]
+pub struct ReadingPort(Arc<UdpSocket>, LocalAddresses);
+
+impl ReadingPort {
+    pub(super) fn open(&self) -> Socket {
+        Socket { sources: Sources::new(self.1.clone()), ..Socket::new(self.0.clone()) }
+    }
+}
+
 impl Socket {
     /// Listens on `address`.
     pub fn bind(address: SocketAddr) -> io::Result<Self> {
-        let socket = Arc::new(bind_udp(address)?);
-        SockRef::from(&socket).set_recv_buffer_size(SOCKET_BUFFER_BYTES)?;
-        SockRef::from(&socket).set_send_buffer_size(SOCKET_BUFFER_BYTES)?;
+        let socket = bind_shared(address, false)?;
         sys::check_kernel(socket.as_fd())?;
         sys::enable_timestamps(socket.as_fd())?;
-        // Only now, so that a port which is taken has been refused.
-        SockRef::from(&socket).set_reuse_port(true)?;
-        if let Err(error) = twin_of(&socket).and_then(|it| sys::steer_to_first(it.as_fd())) {
-            tracing::warn!(%error, "a socket that is full of datagrams to dead hosts will stay so");
-            SockRef::from(&socket).set_reuse_port(false)?;
+        if address.ip().is_unspecified() {
+            sys::enable_local_addresses(socket.as_fd(), address.is_ipv6())?;
         }
-        Ok(Self::new(socket))
+        Ok(Self::new(Arc::new(socket)))
     }
 
     /// The same socket for another thread. Each datagram goes to whichever reads first.
     pub(super) fn share(&self) -> Self {
         Self::new(self.socket.clone())
+    }
+
+    /// Has the kernel set aside all that comes for a reader. It must be called once, before anything is sent.
+    pub(super) fn reading_port(&self) -> io::Result<ReadingPort> {
+        let second = ports::with_large_buffers(ports::twin_of(&self.socket)?)?;
+        sys::enable_timestamps(second.as_fd())?;
+        sys::steer_to_second(second.as_fd(), Datagram::FOR_READERS)?;
+        Ok(ReadingPort(Arc::new(second), self.sources.local.clone()))
     }
 
     /// The same socket, for use before anything is read from this.
@@ -65,6 +87,7 @@ impl Socket {
     fn new(socket: Arc<UdpSocket>) -> Self {
         Self {
             outbox: Outbox::new(socket.clone()),
+            sources: Sources::new(LocalAddresses::default()),
             socket,
             buffers: sys::Buffers::new(),
             unread: VecDeque::new(),
@@ -74,12 +97,14 @@ impl Socket {
         }
     }
 
-    /// Sends from `ip` in its family, if that is one of this machine's own addresses.
-    ///
-    /// A socket that listens on every address otherwise sends from the one that the system prefers,
-    /// and a reader takes an answer only from the address that it has asked.
-    pub fn send_from(&mut self, ip: IpAddr) {
-        self.outbox.source = UdpSocket::bind((ip, 0)).is_ok().then(|| sys::Source::new(ip));
+    /// The addresses from which it sends all but answers. It has none at first, and the system chooses.
+    pub fn local_addresses(&self) -> &LocalAddresses {
+        &self.sources.local
+    }
+
+    /// The address from which a datagram `to` a peer leaves, if not the system's choice.
+    pub(super) fn source_for(&mut self, to: SocketAddr) -> Option<IpAddr> {
+        self.sources.towards(to)
     }
 
     /// The address at which the socket listens.
@@ -97,7 +122,11 @@ impl Socket {
         if self.unread.is_empty() && !std::mem::take(&mut self.drained) {
             self.read_batch()?;
         }
-        Ok(self.unread.pop_front())
+        let datagram = self.unread.pop_front();
+        if let Some(Received { from, to: Some(to), .. }) = datagram {
+            self.sources.note(from, to);
+        }
+        Ok(datagram)
     }
 
     /// Whether datagrams have been taken from the kernel, and not yet from this socket.
@@ -134,7 +163,7 @@ impl Socket {
 
     /// Sends a datagram, by the next [`Socket::flush`] at the latest.
     pub fn send(&mut self, to: SocketAddr, bytes: Bytes) {
-        self.outbox.send(to, bytes);
+        self.outbox.send(to, self.sources.towards(to), bytes);
     }
 
     /// Hands every datagram to the kernel. One that it refuses is lost, as it might be later on.
@@ -142,9 +171,9 @@ impl Socket {
         self.outbox.flush();
     }
 
-    /// A way for another thread to send from this socket. It waits if the kernel has no room.
-    pub(super) fn patient_outbox(&self) -> Outbox {
-        self.outbox.patient()
+    /// A way for another thread to send from this socket. If it `is_patient`, it waits for room in the kernel.
+    pub(super) fn another_outbox(&self, is_patient: bool) -> Outbox {
+        self.outbox.another(is_patient)
     }
 
     /// What the kernel has refused to send from this socket, on any thread.
@@ -159,37 +188,13 @@ impl AsFd for Socket {
     }
 }
 
-/// A socket at `address` that never blocks. At `[::]` it serves both IP families, whatever the
-/// system's default is.
-pub fn bind_udp(address: SocketAddr) -> io::Result<UdpSocket> {
-    bind(address, false)
-}
-
-/// Another socket that sends from the port of a [`Socket`], with an empty buffer of the same size.
-fn twin_of(socket: &UdpSocket) -> io::Result<UdpSocket> {
-    let twin = bind(socket.local_addr()?, true)?;
-    // The kernel doubles what it is asked for.
-    SockRef::from(&twin).set_send_buffer_size(SockRef::from(socket).send_buffer_size()? / 2)?;
-    Ok(twin)
-}
-
-fn bind(address: SocketAddr, is_twin: bool) -> io::Result<UdpSocket> {
-    let socket = socket2::Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
-    socket.set_reuse_port(is_twin)?;
-    if address.is_ipv6() {
-        socket.set_only_v6(false)?;
-    }
-    socket.set_nonblocking(true)?;
-    socket.bind(&address.into())?;
-    Ok(socket.into())
-}
-
 fn is_passing(error: &io::Error) -> bool {
     matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted | ErrorKind::OutOfMemory)
 }
 
 #[cfg(test)]
 mod tests {
+    use super::ports::twin_of;
     use super::*;
 
     #[test]
@@ -227,17 +232,55 @@ mod tests {
         assert_eq!(socket.refusals().count(), 1);
     }
 
+    fn source_seen_by(peer: &UdpSocket, socket: &mut Socket) -> IpAddr {
+        socket.send(peer.local_addr().unwrap(), Bytes::from_static(b"?"));
+        socket.flush();
+        peer.recv_from(&mut [0]).unwrap().1.ip()
+    }
+
     #[test]
-    fn a_socket_on_every_address_sends_from_the_one_that_it_is_told_unless_that_is_a_routers() {
+    fn sends_from_the_announced_address_until_that_is_gone() {
         let peer = UdpSocket::bind("127.0.0.1:0").unwrap();
         for listen in ["0.0.0.0:0", "[::]:0"] {
+            let mut socket = Socket::bind(listen.parse().unwrap()).unwrap();
             for (told, seen) in [([127, 0, 0, 2], [127, 0, 0, 2]), ([192, 0, 2, 1], [127, 0, 0, 1])]
             {
-                let mut socket = Socket::bind(listen.parse().unwrap()).unwrap();
-                socket.send_from(told.into());
-                socket.send(peer.local_addr().unwrap(), Bytes::from_static(b"?"));
-                socket.flush();
-                assert_eq!(peer.recv_from(&mut [0]).unwrap().1.ip(), IpAddr::from(seen));
+                assert_eq!(is_local(told.into()), told == seen);
+                socket.local_addresses().set(SocketAddr::from((told, 0)).into());
+                assert_eq!(source_seen_by(&peer, &mut socket), IpAddr::from(seen));
+            }
+        }
+    }
+
+    #[test]
+    fn only_answers_reach_the_reading_port() {
+        let mut socket = Socket::bind("[::]:0".parse().unwrap()).unwrap();
+        let mut reader = socket.reading_port().unwrap().open();
+        let (peer, port) =
+            (UdpSocket::bind("127.0.0.1:0").unwrap(), socket.address().unwrap().port());
+        let (others, answers) = ([&[1, 0][..], &[1, 1], &[2, 2], &[1]], [&[1, 2][..], &[1, 3, 9]]);
+        for (datagrams, socket) in [(&others[..], &mut socket), (&answers[..], &mut reader)] {
+            for &bytes in datagrams {
+                peer.send_to(bytes, ("127.0.0.1", port)).unwrap();
+                let mut tries = (0..1_000_000).map(|_| socket.receive().unwrap());
+                assert_eq!(tries.find_map(|came| came).unwrap().bytes, bytes);
+            }
+        }
+    }
+
+    #[test]
+    fn answers_from_where_it_was_asked() {
+        let peers = [(); 2].map(|()| UdpSocket::bind("127.0.0.1:0").unwrap());
+        for listen in ["0.0.0.0:0", "[::]:0"] {
+            let mut socket = Socket::bind(listen.parse().unwrap()).unwrap();
+            socket.local_addresses().set(SocketAddr::from(([127, 0, 0, 2], 0)).into());
+            for lasts in [[3, 4], [2, 3]] {
+                let asked = lasts.map(|last| IpAddr::from([127, 0, 0, last]));
+                for (peer, ip) in peers.iter().zip(asked) {
+                    peer.send_to(b"?", (ip, socket.address().unwrap().port())).unwrap();
+                    while socket.receive().unwrap().is_none() {}
+                }
+                assert_eq!(peers.each_ref().map(|peer| source_seen_by(peer, &mut socket)), asked);
             }
         }
     }

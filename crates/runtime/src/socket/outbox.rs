@@ -7,8 +7,8 @@
 //! 208 KB for it and charges that to the socket. A few such hosts fill a common buffer, and anybody
 //! can name enough for any. So a socket that stays full is left for a new one on the same port.
 
-use std::io::ErrorKind;
-use std::net::{SocketAddr, UdpSocket};
+use std::io::{self, ErrorKind};
+use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -17,9 +17,9 @@ use bytes::Bytes;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use socket2::{SockAddr, SockRef};
 
+use super::ports::twin_of;
 use super::refusals::Refusals;
-use super::sys::{self, BATCH, SEGMENTS_MAX};
-use super::twin_of;
+use super::sys::{self, BATCH, Outgoing, SEGMENTS_MAX};
 
 /// The slowest that a full buffer is waited for to drain. The kernel wakes a sender when half of it
 /// is free, so the largest takes 100 ms.
@@ -29,9 +29,9 @@ const DRAINED_BYTES_PER_S: f64 = 42e6;
 #[derive(Debug)]
 pub(crate) struct Outbox {
     socket: Arc<UdpSocket>,
-    unsent: Vec<(SockAddr, Bytes)>,
-    /// The address to send from, if not the system's choice.
-    pub(super) source: Option<sys::Source>,
+    unsent: Vec<Outgoing>,
+    /// Whether it sends from a side port, which says nothing about the main one.
+    is_aside: bool,
     /// Whether to wait for room in a full socket before it is left.
     is_patient: bool,
     pub(super) refusals: Arc<Refusals>,
@@ -42,39 +42,44 @@ impl Outbox {
         Self {
             socket,
             unsent: Vec::new(),
-            source: None,
+            is_aside: false,
             is_patient: false,
             refusals: Arc::default(),
         }
     }
 
-    /// Another outbox for the same socket and source, which waits for room.
-    pub(super) fn patient(&self) -> Self {
-        let (source, refusals) = (self.source, self.refusals.clone());
-        Self { source, is_patient: true, refusals, ..Self::new(self.socket.clone()) }
+    /// Another outbox for the same socket. If it `is_patient`, it waits for room.
+    pub(super) fn another(&self, is_patient: bool) -> Self {
+        Self { is_patient, refusals: self.refusals.clone(), ..Self::new(self.socket.clone()) }
     }
 
-    /// Sends a datagram, by the next [`Outbox::flush`] at the latest.
-    pub fn send(&mut self, to: SocketAddr, bytes: Bytes) {
+    /// An outbox for a side port, whose `refusals` are counted with the main port's.
+    pub(super) fn aside(socket: Arc<UdpSocket>, refusals: Arc<Refusals>) -> Self {
+        Self { is_aside: true, refusals, ..Self::new(socket) }
+    }
+
+    /// Sends a datagram, by the next [`Outbox::flush`] at the latest. With no `from` the system chooses.
+    pub fn send(&mut self, to: SocketAddr, from: Option<IpAddr>, bytes: Bytes) {
         let to = SockAddr::from(to);
         // A full batch waits for the end of the run that it ends with.
-        let continues_run = self.unsent.last().is_some_and(|last| last.0 == to);
+        let continues_run = self.unsent.last().is_some_and(|last| last.to == to);
         if self.unsent.len() >= if continues_run { SEGMENTS_MAX } else { BATCH } {
             self.flush();
         }
-        self.unsent.push((to, bytes));
+        self.unsent.push(Outgoing { to, from, bytes });
     }
 
-    /// Hands every datagram to the kernel. One that it refuses is counted and lost.
-    pub fn flush(&mut self) {
+    /// Hands every datagram to the kernel, and says whether it took all. One that it refuses is counted
+    /// and lost.
+    pub fn flush(&mut self) -> bool {
         if self.unsent.is_empty() {
-            return;
+            return true;
         }
-        let (mut unsent, mut segments) = (&self.unsent[..], true);
+        let (mut done, mut segments) = (0, true);
         let (mut refused, mut is_socket_new) = (0, false);
-        while let Some((to, _)) = unsent.first() {
-            match sys::send(self.socket.as_fd(), self.source.as_ref(), unsent, segments) {
-                Ok(sent) => (unsent, is_socket_new) = (&unsent[sent..], false),
+        while done < self.unsent.len() {
+            match sys::send(self.socket.as_fd(), &self.unsent[done..], segments) {
+                Ok(sent) => (done, is_socket_new) = (done + sent, false),
                 Err(error) if error.kind() == ErrorKind::WouldBlock && self.finds_room() => {}
                 Err(error) if error.kind() == ErrorKind::WouldBlock && !is_socket_new => {
                     is_socket_new = true;
@@ -83,14 +88,21 @@ impl Outbox {
                 // A run is refused by a device that cannot make checksums, and on a path whose MTU
                 // calls for fragments. Any peer can name such a path, so this is not remembered.
                 Err(_) if segments => segments = false,
+                Err(error) if may_be_of_source(&error) && self.unsent[done].from.is_some() => {
+                    self.unsent[done].from = None;
+                }
                 Err(error) => {
-                    tracing::debug!(to = ?to.as_socket(), %error, "datagram refused");
-                    (unsent, refused) = (&unsent[1..], refused + 1);
+                    let Outgoing { to, bytes, .. } = &self.unsent[done];
+                    self.refusals.report((&self.socket, to), bytes.len(), &error);
+                    (done, refused) = (done + 1, refused + 1);
                 }
             }
         }
-        self.refusals.note(self.unsent.len() - refused, refused, Instant::now);
+        if !self.is_aside {
+            self.refusals.note(done - refused, refused, Instant::now);
+        }
         self.unsent.clear();
+        refused == 0
     }
 
     fn finds_room(&self) -> bool {
@@ -101,4 +113,9 @@ impl Outbox {
             poll(&mut [PollFd::new(&self.socket, PollFlags::OUT)], Some(&patience)) == Ok(1)
         }
     }
+}
+
+/// Whether this is how IPv4 or IPv6 refuses a source address that has just left the machine.
+fn may_be_of_source(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::NetworkUnreachable | ErrorKind::InvalidInput)
 }

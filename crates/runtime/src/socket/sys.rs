@@ -1,5 +1,5 @@
-//! The Linux calls that no safe wrapper offers together: `recvmmsg` with timestamps, `sendmmsg` with
-//! segmentation offload and a source address, and the count of dropped datagrams.
+//! The Linux calls that no safe wrapper offers together: `recvmmsg` with timestamps and the local address,
+//! `sendmmsg` with segmentation offload and a source address, and the count of dropped datagrams.
 
 use std::collections::VecDeque;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
@@ -17,10 +17,21 @@ use crate::clock::system_time;
 pub struct Received {
     /// The source address that the datagram claims.
     pub from: SocketAddr,
+    /// The address of this machine to which it was sent, if the socket listens on every address.
+    pub to: Option<IpAddr>,
     /// The datagram's payload.
     pub bytes: Bytes,
     /// When the kernel received the datagram, on the system's clock.
     pub at: Time,
+}
+
+/// A datagram that is to leave.
+#[derive(Debug)]
+pub(super) struct Outgoing {
+    pub to: SockAddr,
+    /// The address to send from, if not the system's choice.
+    pub from: Option<IpAddr>,
+    pub bytes: Bytes,
 }
 
 /// The most packets in one system call.
@@ -33,7 +44,7 @@ const DATAGRAM_BYTES_MAX: usize = 1536;
 
 const NO_VECTOR: libc::iovec = libc::iovec { iov_base: ptr::null_mut(), iov_len: 0 };
 
-/// The one control message that the socket asks for.
+/// The control message that says when a datagram has arrived.
 #[repr(C)]
 struct Stamp {
     header: libc::cmsghdr,
@@ -45,6 +56,7 @@ struct Stamp {
 struct Buffer {
     source: libc::sockaddr_in6,
     stamp: Stamp,
+    local: PacketInfo,
     payload: [u8; DATAGRAM_BYTES_MAX],
 }
 
@@ -70,8 +82,9 @@ impl Buffers {
             header.msg_hdr.msg_iov = vector;
             header.msg_hdr.msg_name = (&raw mut buffer.source).cast();
             header.msg_hdr.msg_namelen = size_of::<libc::sockaddr_in6>() as _;
-            header.msg_hdr.msg_control = (&raw mut buffer.stamp).cast();
-            header.msg_hdr.msg_controllen = size_of::<Stamp>() as _;
+            header.msg_hdr.msg_control =
+                ptr::from_mut(buffer).wrapping_byte_add(mem::offset_of!(Buffer, stamp)).cast();
+            header.msg_hdr.msg_controllen = (size_of::<Stamp>() + size_of::<PacketInfo>()) as _;
         }
         // SAFETY: every header points at live buffers of the lengths that it states.
         let count = checked(unsafe {
@@ -95,8 +108,10 @@ impl Buffer {
         let stamped =
             header.msg_hdr.msg_controllen != 0 && control.cmsg_type == libc::SCM_TIMESTAMPNS;
         let stamp = Time(time.tv_sec as u64 * 1_000_000 + time.tv_nsec as u64 / 1000);
+        let has_local = header.msg_hdr.msg_controllen > size_of::<Stamp>() as _;
         Received {
             from: self.source(),
+            to: has_local.then(|| self.local.ip()),
             bytes: Bytes::copy_from_slice(&self.payload[..header.msg_len as usize]),
             at: if stamped { stamp } else { system_time() },
         }
@@ -114,17 +129,18 @@ impl Buffer {
     }
 }
 
-/// The control message that gives a datagram its source address.
+/// The control message with this machine's end of a datagram: where it has arrived, or is sent from.
 #[derive(Clone, Copy)]
 #[repr(C)]
-pub(super) struct Source {
+struct PacketInfo {
     header: libc::cmsghdr,
-    /// An `in_pktinfo` or an `in6_pktinfo` that names no interface, and then padding.
+    /// An `in_pktinfo` or an `in6_pktinfo`, and then padding.
     info: [u8; 24],
 }
 
-impl Source {
-    pub(super) fn new(ip: IpAddr) -> Self {
+impl PacketInfo {
+    /// One that names `ip`, and no interface.
+    fn new(ip: IpAddr) -> Self {
         // SAFETY: it holds only integers, for which zero is valid.
         let mut source: Self = unsafe { mem::zeroed() };
         let (level, kind, length) = match ip {
@@ -142,14 +158,11 @@ impl Source {
         source
     }
 
-    fn is_for(&self, to: &SockAddr) -> bool {
-        to.is_ipv4() == (self.header.cmsg_level == libc::IPPROTO_IP)
-    }
-}
-
-impl std::fmt::Debug for Source {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        f.write_str("Source")
+    fn ip(&self) -> IpAddr {
+        match self.header.cmsg_level {
+            libc::IPPROTO_IP => IpAddr::from(array::from_fn::<u8, 4, _>(|at| self.info[4 + at])),
+            _ => IpAddr::from(array::from_fn::<u8, 16, _>(|at| self.info[at])).to_canonical(),
+        }
     }
 }
 
@@ -164,12 +177,12 @@ struct SegmentSize {
 #[repr(C)]
 struct Control {
     size: SegmentSize,
-    source: Source,
+    source: PacketInfo,
 }
 
 impl Control {
     /// Fills in the messages that are given, and points `header` at those.
-    fn attach(&mut self, header: &mut libc::msghdr, size: Option<usize>, source: Option<&Source>) {
+    fn attach(&mut self, header: &mut libc::msghdr, size: Option<usize>, source: Option<IpAddr>) {
         let mut used = mem::offset_of!(Self, source)..mem::offset_of!(Self, source);
         if let Some(bytes) = size {
             let control = &mut self.size.header;
@@ -177,7 +190,7 @@ impl Control {
             control.cmsg_len = (size_of::<libc::cmsghdr>() + size_of::<u16>()) as _;
             (self.size.bytes, used.start) = (bytes as u16, 0);
         }
-        if let Some(&source) = source {
+        if let Some(source) = source.map(PacketInfo::new) {
             (self.source, used.end) = (source, used.end + source.header.cmsg_len);
         }
         header.msg_control = ptr::from_mut(self).wrapping_byte_add(used.start).cast();
@@ -190,26 +203,28 @@ impl Control {
 /// With `segments`, each run of one length for one address goes as one packet.
 pub(super) fn send(
     socket: BorrowedFd,
-    source: Option<&Source>,
-    datagrams: &[(SockAddr, Bytes)],
+    datagrams: &[Outgoing],
     segments: bool,
 ) -> io::Result<usize> {
     let datagrams = &datagrams[..datagrams.len().min(SEGMENTS_MAX)];
     let mut vectors = [NO_VECTOR; SEGMENTS_MAX];
-    for ((_, bytes), vector) in datagrams.iter().zip(&mut vectors) {
+    for (Outgoing { bytes, .. }, vector) in datagrams.iter().zip(&mut vectors) {
         (vector.iov_base, vector.iov_len) = (bytes.as_ptr().cast_mut().cast(), bytes.len());
     }
     // SAFETY: a control message holds only integers, for which zero is valid.
     let mut controls: [Control; BATCH] = unsafe { mem::zeroed() };
     let (mut headers, mut count, mut next_vector) = (blank_headers(), 0, vectors.as_mut_ptr());
-    let runs = datagrams
-        .chunk_by(|a, b| segments && !a.1.is_empty() && a.1.len() == b.1.len() && a.0 == b.0);
+    let runs = datagrams.chunk_by(|a, b| {
+        segments
+            && !a.bytes.is_empty()
+            && (a.bytes.len(), &a.to, a.from) == (b.bytes.len(), &b.to, b.from)
+    });
     for ((run, header), control) in runs.zip(&mut headers).zip(&mut controls) {
-        let ((to, bytes), header) = (&run[0], &mut header.msg_hdr);
+        let (Outgoing { to, from, bytes }, header) = (&run[0], &mut header.msg_hdr);
         (header.msg_iov, header.msg_iovlen) = (next_vector, run.len() as _);
         (header.msg_name, header.msg_namelen) = (to.as_ptr().cast_mut().cast(), to.len());
         let size = (run.len() > 1).then_some(bytes.len());
-        control.attach(header, size, source.filter(|source| source.is_for(to)));
+        control.attach(header, size, *from);
         (count, next_vector) = (count + 1, next_vector.wrapping_add(run.len()));
     }
     // SAFETY: the first `count` headers point at live buffers, which the kernel only reads.
@@ -235,20 +250,67 @@ pub(super) fn check_kernel(socket: BorrowedFd) -> io::Result<()> {
 
 /// Has the kernel note when each datagram arrives.
 pub(super) fn enable_timestamps(socket: BorrowedFd) -> io::Result<()> {
-    let (fd, on) = (socket.as_raw_fd(), 1 as libc::c_int);
-    let (value, length) = ((&raw const on).cast(), size_of_val(&on) as _);
-    // SAFETY: `value` points at an integer of that length.
-    checked(unsafe { libc::setsockopt(fd, libc::SOL_SOCKET, libc::SO_TIMESTAMPNS, value, length) })
-        .map(drop)
+    set_option(socket, libc::SOL_SOCKET, libc::SO_TIMESTAMPNS, 1)
+}
+
+/// Has the kernel say to which address each datagram was sent. IPv6's option covers both families.
+pub(super) fn enable_local_addresses(socket: BorrowedFd, is_ipv6: bool) -> io::Result<()> {
+    match is_ipv6 {
+        true => set_option(socket, libc::IPPROTO_IPV6, libc::IPV6_RECVPKTINFO, 1),
+        false => set_option(socket, libc::IPPROTO_IP, libc::IP_PKTINFO, 1),
+    }
+}
+
+/// Has an IPv6 socket send from a stable address rather than a temporary one (RFC 5014).
+pub(super) fn prefer_stable_source(socket: BorrowedFd) -> io::Result<()> {
+    set_option(
+        socket,
+        libc::IPPROTO_IPV6,
+        libc::IPV6_ADDR_PREFERENCES,
+        libc::IPV6_PREFER_SRC_PUBLIC,
+    )
+}
+
+fn set_option(
+    socket: BorrowedFd,
+    level: libc::c_int,
+    name: libc::c_int,
+    value: libc::c_int,
+) -> io::Result<()> {
+    let (pointer, length) = ((&raw const value).cast(), size_of_val(&value) as _);
+    // SAFETY: `pointer` points at an integer of that length.
+    checked(unsafe { libc::setsockopt(socket.as_raw_fd(), level, name, pointer, length) }).map(drop)
 }
 
 /// Has all that arrives at a shared port go to the socket that was bound to it first.
 pub(super) fn steer_to_first(socket: BorrowedFd) -> io::Result<()> {
-    let mut first = libc::sock_filter { code: libc::BPF_RET as u16, jt: 0, jf: 0, k: 0 };
-    let program = libc::sock_fprog { len: 1, filter: &raw mut first };
+    steer(socket, &mut [instruction(libc::BPF_RET, 0, 0)])
+}
+
+/// The same, except that datagrams which begin with one of two `prefixes` go to the second socket.
+pub(super) fn steer_to_second(socket: BorrowedFd, prefixes: [[u8; 2]; 2]) -> io::Result<()> {
+    let [one, other] = prefixes.map(|prefix| u16::from_be_bytes(prefix).into());
+    let skip_if_equal = libc::BPF_JMP | libc::BPF_JEQ;
+    let mut program = [
+        instruction(libc::BPF_LD | libc::BPF_H | libc::BPF_ABS, 0, 0),
+        instruction(skip_if_equal, 2, one),
+        instruction(skip_if_equal, 1, other),
+        instruction(libc::BPF_RET, 0, 0),
+        instruction(libc::BPF_RET, 0, 1),
+    ];
+    steer(socket, &mut program)
+}
+
+fn instruction(code: u32, skipped: u8, operand: u32) -> libc::sock_filter {
+    libc::sock_filter { code: code as u16, jt: skipped, jf: 0, k: operand }
+}
+
+fn steer(socket: BorrowedFd, instructions: &mut [libc::sock_filter]) -> io::Result<()> {
+    let program =
+        libc::sock_fprog { len: instructions.len() as u16, filter: instructions.as_mut_ptr() };
     let (fd, option) = (socket.as_raw_fd(), libc::SO_ATTACH_REUSEPORT_CBPF);
     let (value, length) = ((&raw const program).cast(), size_of_val(&program) as _);
-    // SAFETY: `value` points at a program of that length, whose one instruction is live.
+    // SAFETY: `value` points at a program of that length, whose instructions are live.
     checked(unsafe { libc::setsockopt(fd, libc::SOL_SOCKET, option, value, length) }).map(drop)
 }
 

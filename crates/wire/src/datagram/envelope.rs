@@ -34,6 +34,9 @@ pub enum Datagram {
 }
 
 impl Datagram {
+    /// The first two bytes of all that is sent to a reader, and of nothing else.
+    pub const FOR_READERS: [[u8; 2]; 2] = [[VERSION, COOKIE], [VERSION, OPEN]];
+
     /// Parses a datagram, checking nothing but its form.
     pub fn decode(datagram: Bytes) -> Result<Self, Malformed> {
         let mut input = Cursor::new(&datagram);

@@ -5,12 +5,15 @@
 //! words in which a failure says what to change.
 //!
 //! Only boot nodes are measured against. The operator chose them, while most other peers may lie.
+//! The exception is a long datagram, where one that gets through to anybody clears this machine's own path.
 
+mod delivery;
 mod doctor;
 mod grounds;
 mod holding;
 mod knock;
 mod mtu;
+mod path;
 mod watch;
 
 use std::net::IpAddr;
@@ -22,10 +25,11 @@ use larkspur_chain_view::location::{Location, Source};
 use larkspur_discovery::{Direction, Service, Skew, record};
 use larkspur_protocol::tuning::sampling::VERDICT_MARGIN_MIN;
 
+pub(super) use self::delivery::Delivery;
 pub use self::doctor::examine;
 pub(super) use self::holding::judge_blob;
 pub(super) use self::knock::is_shut;
-pub(super) use self::mtu::PathMtu;
+pub(super) use self::mtu::{MtuFindings, PathMtu};
 pub(super) use self::watch::Watch;
 use super::config::Link;
 
@@ -70,7 +74,9 @@ pub(super) fn advice(location: &Location, seen_at: Option<IpAddr>) -> String {
             "the router has {}, and a boot node sees it at {ip}, so there is a second NAT or a VPN",
             own.ip()
         ),
-        _ => format!("let UDP port {port} through every firewall and NAT on the way"),
+        _ => format!(
+            "let UDP port {port} through every firewall and NAT on the way, in and out, and discovery's port too"
+        ),
     }
 }
 

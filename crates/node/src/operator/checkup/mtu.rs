@@ -1,26 +1,64 @@
 //! Noticing a path that drops long packets without a word, as some tunnels do.
 //!
-//! A node behind one keeps its peers, since greetings are short, and never gets a header.
+//! A node behind one keeps its peers, since greetings are short, and never gets a header. That shows
+//! at the protocol's own port, whatever the [probes](super::path) at discovery's have found.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use larkspur_chain_view::finding::{Check, Finding};
+use larkspur_chain_view::finding::{Check, Finding, Outcome};
 use larkspur_chain_view::state::NodeState;
 use larkspur_grid::{Side, proven_page_bytes};
 use larkspur_protocol::{Event, EventKind, Input, Output};
 use larkspur_runtime::Observer;
 use larkspur_wire::{HEADERS_BYTES, Header, Time};
+use parking_lot::Mutex;
 
-/// What a packet with a page has besides the page, its path and the header: IP and UDP, the envelope,
-/// and the message's own fields.
-const PAGE_OVERHEAD_BYTES: usize = HEADERS_BYTES + 21 + 8;
+/// What a datagram with a page has besides the page, its path and the header: the envelope, and the
+/// message's own fields.
+const PAGE_OVERHEAD_BYTES: usize = 21 + 8;
+
+/// The length of a datagram that brings a page, and with it a header.
+pub(super) fn page_datagram_bytes(side: Side) -> usize {
+    PAGE_OVERHEAD_BYTES + Header::BYTES + proven_page_bytes(side)
+}
+
+/// The two findings from which [`Check::Mtu`] follows: that of the probes, and that of what has arrived.
+/// It fails if either does.
+#[derive(Clone)]
+pub(in crate::operator) struct MtuFindings {
+    state: NodeState,
+    latest: Arc<Mutex<[Option<Finding>; 2]>>,
+}
+
+impl MtuFindings {
+    pub fn new(state: NodeState) -> Self {
+        Self { state, latest: Arc::default() }
+    }
+
+    /// Takes what the probes have found.
+    pub(super) fn probed(&self, finding: Finding) {
+        self.note(0, finding);
+    }
+
+    fn observed(&self, finding: Finding) {
+        self.note(1, finding);
+    }
+
+    fn note(&self, place: usize, finding: Finding) {
+        let mut latest = self.latest.lock();
+        latest[place] = Some(finding);
+        let worst = latest.iter().flatten().min_by_key(|it| it.outcome != Outcome::Failed).cloned();
+        self.state.update(|snapshot| snapshot.findings.extend(worst.map(|it| (Check::Mtu, it))));
+    }
+}
 
 /// The most undecided slots that are remembered.
 const SLOTS_MAX: usize = 1024;
 
 /// Judges [`Check::Mtu`] by what came in each slot whose blob the chain accepts, however late it does so.
 pub(in crate::operator) struct PathMtu {
-    state: NodeState,
+    findings: MtuFindings,
     /// The length of the packets that bring a header. A path that passes these is not at fault.
     page_packet: usize,
     undecided: BTreeMap<u64, Period>,
@@ -38,16 +76,18 @@ struct Period {
 }
 
 impl PathMtu {
-    pub fn new(state: NodeState, side: Side) -> Self {
-        let page_packet = PAGE_OVERHEAD_BYTES + Header::BYTES + proven_page_bytes(side);
-        Self { state, page_packet, undecided: BTreeMap::new(), is_settled: false }
+    pub fn new(findings: MtuFindings, side: Side) -> Self {
+        let page_packet = HEADERS_BYTES + page_datagram_bytes(side);
+        Self { findings, page_packet, undecided: BTreeMap::new(), is_settled: false }
     }
 
     /// What `slot` shows, whose blob has been accepted. A later one can show that a fault is over.
     fn judge(&self, slot: u64) -> Option<Finding> {
         let is_sound = |it: &Period| it.has_header || it.longest_packet >= self.page_packet;
         if self.undecided.range(slot..).any(|(_, period)| is_sound(period)) {
-            return Some(Check::Mtu.passed("long packets get in"));
+            return Some(Check::Mtu.passed(
+                "headers get in, and no other node has answered a probe with a longer packet",
+            ));
         }
         let longest = self.undecided.get(&slot)?.longest_packet;
         (longest > 0 && self.is_settled).then(|| {
@@ -80,11 +120,13 @@ impl Observer for PathMtu {
                 }
             }
             Input::Decided { slot, accepted } => {
-                // Nobody sends a header to a node that is not in the set.
-                let is_owed =
-                    self.state.read(|now| now.outlook.is_some_and(|own| own.is_validator));
+                // Nobody sends a header to a node that is not in the set, or that has met nobody.
+                let is_owed = self.findings.state.read(|now| {
+                    now.outlook.is_some_and(|own| own.is_validator)
+                        && !now.peers.contacts().is_empty()
+                });
                 if let Some(finding) = self.judge(slot).filter(|_| is_owed && accepted.is_some()) {
-                    self.state.update(|snapshot| _ = snapshot.findings.insert(Check::Mtu, finding));
+                    self.findings.observed(finding);
                 }
                 self.is_settled |= self.undecided.range(..=slot).next().is_some();
                 self.undecided = self.undecided.split_off(&slot.saturating_add(1));
@@ -104,7 +146,6 @@ impl Observer for PathMtu {
 
 #[cfg(test)]
 mod tests {
-    use larkspur_chain_view::finding::Outcome;
     use larkspur_chain_view::testing;
     use larkspur_wire::{HeaderId, SLOT};
 
@@ -112,7 +153,7 @@ mod tests {
 
     /// What slot 0 shows, if each slot from it on has been announced `late` and brought one of these packets.
     fn outcome(packets: &[usize], is_late: bool) -> Option<Outcome> {
-        let mut mtu = PathMtu::new(NodeState::default(), Side::MIN);
+        let mut mtu = PathMtu::new(MtuFindings::new(NodeState::default()), Side::MIN);
         (mtu.page_packet, mtu.is_settled) = (1325, true);
         for (slot, &packet) in (0..).zip(packets) {
             let info = testing::slot(slot, Time(0) + SLOT * slot as u32);
@@ -138,7 +179,7 @@ mod tests {
     fn a_header_or_a_long_packet_counts_even_if_a_fast_clock_calls_it_late() {
         let (info, from) = (testing::slot(0, Time(0)), ([192, 0, 2, 1], 1).into());
         for (length, has_header) in [(100, true), (1400, false)] {
-            let mut mtu = PathMtu::new(NodeState::default(), Side::MIN);
+            let mut mtu = PathMtu::new(MtuFindings::new(NodeState::default()), Side::MIN);
             mtu.input(info.start, &Input::Slot(info.clone().into()));
             mtu.input(info.start, &Input::datagram(from, vec![0; 100].into()));
             mtu.input(info.end(), &Input::datagram(from, vec![0; length].into()));
@@ -152,7 +193,7 @@ mod tests {
 
     #[test]
     fn only_the_decision_of_a_watched_slot_ends_the_grace() {
-        let mut mtu = PathMtu::new(NodeState::default(), Side::MIN);
+        let mut mtu = PathMtu::new(MtuFindings::new(NodeState::default()), Side::MIN);
         for slot in [5, 6] {
             let (info, from) =
                 (testing::slot(slot, Time(0) + SLOT * slot as u32), ([192, 0, 2, 1], 1).into());

@@ -1,0 +1,96 @@
+//! Probing, in both directions, whether this machine's path carries the network's longest datagram.
+
+use std::net::SocketAddr;
+
+use discv5::Enr;
+use futures_util::future::join_all;
+use larkspur_chain_view::finding::{Check, Finding};
+use larkspur_discovery::{Direction, Passage, Service};
+use larkspur_grid::{Context, Side};
+use larkspur_wire::seeding::{self, SeedShape};
+use larkspur_wire::{Channel, StrandProof, headers_bytes};
+
+use super::mtu::page_datagram_bytes;
+
+/// A seed's or a piece's kind and fixed fields.
+const SEED_FIELDS_BYTES: usize = 12;
+const PIECE_FIELDS_BYTES: usize = 11;
+
+/// The longest datagram of a slot on a grid of this `side`: a seed, or on the smallest grids a page or a piece.
+fn longest_datagram(side: Side) -> usize {
+    let context = Context { chain: [0; 32], slot: 0, randomness: [0; 32], side, bands: 1 };
+    let layout = seeding::layout(&context, 1).expect("every grid has a row");
+    let seed = SEED_FIELDS_BYTES + SeedShape::of(&layout).shard_bytes;
+    let piece = PIECE_FIELDS_BYTES + StrandProof::BYTES + layout.proven_piece_bytes();
+    page_datagram_bytes(side).max(Channel::OVERHEAD_BYTES + seed.max(piece))
+}
+
+/// Judges [`Check::Mtu`] in each direction and IP family. One fails if the longest datagram gets through with
+/// none of `peers`, though short ones do with so many `witnesses`, or with all.
+pub(super) async fn check_path(
+    service: &Service,
+    (peers, witnesses): (&[Enr], usize),
+    side: Side,
+) -> Finding {
+    let bytes = longest_datagram(side);
+    let addresses = peers.iter().flat_map(|peer| service.addresses_of(peer).iter());
+    let (ipv4, ipv6): (Vec<_>, Vec<_>) = addresses.partition(SocketAddr::is_ipv4);
+    let ways = [&ipv4, &ipv6].map(|peers| [(peers, Direction::Up), (peers, Direction::Down)]);
+    let probes = ways
+        .as_flattened()
+        .iter()
+        .map(|&(peers, way)| probe(service, (peers, witnesses), way, bytes));
+    let outcomes = join_all(probes).await;
+    let narrow = Vec::from_iter(outcomes.iter().flatten().filter_map(|way| way.clone().err()));
+    if !narrow.is_empty() {
+        return Check::Mtu.failed(format!(
+            "{}: raise the MTU of the interface or tunnel, or let fragments and ICMP through",
+            narrow.join("; ")
+        ));
+    }
+    match outcomes.chunks(2).any(|family| family.iter().all(Option::is_some)) {
+        true => {
+            Check::Mtu.passed(format!("the longest datagram, of {bytes} bytes, gets in and out"))
+        }
+        false => Check::Mtu.unknown("no other node has answered a probe"),
+    }
+}
+
+/// Whether a datagram of `bytes` gets through with any of `peers`, and otherwise the path and its size.
+async fn probe(
+    service: &Service,
+    (peers, witnesses): (&[SocketAddr], usize),
+    direction: Direction,
+    bytes: usize,
+) -> Option<Result<(), String>> {
+    let mut narrow = Vec::new();
+    for &peer in peers {
+        match service.passage(peer, direction, bytes).await {
+            Some(Passage::Clear) => return Some(Ok(())),
+            Some(Passage::Narrow) => narrow.push(peer),
+            None => {}
+        }
+    }
+    let &peer = narrow.last().filter(|_| narrow.len() >= witnesses.min(peers.len()))?;
+    let headers = headers_bytes(peer);
+    let carries = match service.widest(peer, direction, bytes).await {
+        Some(widest) if widest == bytes => return Some(Ok(())),
+        Some(widest) => format!("carries packets of {} bytes at most", widest + headers),
+        None => "loses long packets".into(),
+    };
+    let path = match direction {
+        Direction::Up => format!("from this machine to {}", peer.ip()),
+        Direction::Down => format!("from {} to this machine", peer.ip()),
+    };
+    Some(Err(format!("the path {path} {carries}, and blobs need {}", bytes + headers)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_longest_datagram_of_a_full_grid_is_a_seed() {
+        assert_eq!(longest_datagram(Side::FULL), 1441);
+    }
+}

@@ -1,0 +1,122 @@
+//! Spacing a sender's datagrams evenly at the rate of its uplink.
+//!
+//! A machine hands over some milliseconds of its uplink at a time, and a network card sends those at its own
+//! rate. A policer or a shallow queue further on drops all but the first few. So they leave in short
+//! *bursts*, each when a link of the configured rate would take it.
+//!
+//! A thread that wakes late has lost time, which only a longer burst can make up. That is put off for as long
+//! as can be, so that a policer sees a rare long burst and not many, and a link with a deep queue loses no rate.
+//!
+//! Invariant: spacing holds no datagram back for more than [`LAG_MAX`] after such a link would have taken it.
+
+use std::time::{Duration, Instant};
+
+/// The most bytes that leave at once, headers included: four full datagrams. A thread that wakes late
+/// sends two such bursts together, which a queue of 16 kB still holds.
+pub(super) const BURST_BYTES: usize = 6000;
+/// How far a sender falls behind before it makes all of that up.
+const LAG_MAX: Duration = Duration::from_millis(10);
+/// A shorter wait is spun out, since a sleep would overshoot it.
+const SLEEP_MIN: Duration = Duration::from_micros(50);
+
+/// The timetable of one uplink, which all its sending threads share.
+#[derive(Debug)]
+pub(super) struct Spacing {
+    bits_per_s: u64,
+    /// When a link of that rate would have carried all that has been booked.
+    link_free_at: Instant,
+    /// When the next burst may leave.
+    next_at: Instant,
+    is_catching_up: bool,
+}
+
+impl Spacing {
+    pub fn new(bits_per_s: u64, now: Instant) -> Self {
+        Self {
+            bits_per_s: bits_per_s.max(1),
+            link_free_at: now,
+            next_at: now,
+            is_catching_up: false,
+        }
+    }
+
+    /// Books a burst of `bytes` that the machine gave out at `handed_at`, and says when it may leave.
+    pub fn book(&mut self, handed_at: Instant, bytes: usize, now: Instant) -> Instant {
+        let due = self.link_free_at.max(handed_at);
+        self.link_free_at = due + self.time_for(bytes);
+        self.is_catching_up =
+            due + if self.is_catching_up { Duration::ZERO } else { LAG_MAX } < now;
+        let leaves_at = if self.is_catching_up { now } else { self.next_at.max(now) };
+        self.next_at = leaves_at + self.time_for(bytes);
+        leaves_at
+    }
+
+    fn time_for(&self, bytes: usize) -> Duration {
+        Duration::from_nanos(8_000_000_000 * bytes as u64 / self.bits_per_s)
+    }
+}
+
+/// Returns at `time`, or at once if that has passed.
+pub(super) fn wait_until(time: Instant) {
+    while let Some(left) = time.checked_duration_since(Instant::now()) {
+        if left >= SLEEP_MIN { std::thread::sleep(left) } else { std::hint::spin_loop() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The time of one burst at 480 Mbit/s.
+    const GAP: Duration = Duration::from_micros(100);
+
+    /// When each of 10,000 bursts leaves, if they are handed over 5 ms ahead of the link and the thread
+    /// is so `late` for each.
+    fn departures(late: impl Fn(u32) -> Duration) -> Vec<Duration> {
+        let start = Instant::now();
+        let (mut spacing, mut now) = (Spacing::new(480_000_000, start), start);
+        let depart = |index: u32| {
+            let handed_at = start + GAP * index.saturating_sub(50);
+            let leaves_at = spacing.book(handed_at, BURST_BYTES, now.max(handed_at));
+            now = if leaves_at > now { leaves_at + late(index) } else { now };
+            now - start
+        };
+        (0..10_000).map(depart).collect()
+    }
+
+    /// Whether a policer at the link's rate, with a bucket of 16 kB, passes each.
+    fn policed(departures: &[Duration]) -> impl Iterator<Item = bool> {
+        let mut full_at = Duration::ZERO;
+        departures.iter().map(move |&at| {
+            let after = full_at.max(at) + GAP;
+            let passes = after - at <= GAP * 16_000 / BURST_BYTES as u32;
+            full_at = if passes { after } else { full_at };
+            passes
+        })
+    }
+
+    #[test]
+    fn a_timely_thread_passes_a_policer_at_full_rate() {
+        let times = departures(|index| GAP * (index % 10) / 10);
+        assert!(policed(&times).all(|passes| passes));
+        assert!(times[9999] <= GAP * 10_001);
+    }
+
+    #[test]
+    fn a_late_thread_loses_no_rate() {
+        for late in [GAP * 3, GAP * 30] {
+            let times = departures(|_| late);
+            assert!(
+                times.iter().zip(0..).all(|(&at, index)| at <= GAP * (index + 2) + LAG_MAX + late)
+            );
+        }
+    }
+
+    #[test]
+    fn rare_stalls_cost_a_policer_only_their_own_time() {
+        let times = departures(|index| if index % 200 == 199 { GAP * 10 } else { Duration::ZERO });
+        let passed = Vec::from_iter(policed(&times));
+        assert!(passed.iter().filter(|&&passes| passes).count() > 9500);
+        assert!(passed.windows(2).filter(|pair| pair == &[true, false]).count() <= 5);
+    }
+}
