@@ -11,3 +11,12 @@
 **Test.** `the_deadline_holds_when_colluders_flood_the_committee`, which is marked.
 
 **Found by.** The project's own records.
+
+## Proof that no design avoids it
+
+*Assumed:* the attacker knows the honest members' addresses, and can send each of them, for the whole slot, junk at any multiple of its downlink's rate. The queue before that link is not the node's, and does not tell junk from other packets.
+
+If junk arrives at `k` times the link's rate, the queue passes about one packet in `k`, whatever the node does. Honest senders can repeat themselves, but only up to their own uplinks, so a large enough `k` leaves fewer bytes by the deadline than the node's samples have.
+Promise 1 then forbids "available". A secret committee raises the price by the ratio of validators to members, since every validator must be flooded, and [has costs of its own](../secret-committee.md). It leaves the argument as it is.
+
+This proves nothing about the size of flood that suffices today, which a design could raise.

@@ -16,3 +16,15 @@ To let every denied node fetch whatever a member would was built, and failed. Wi
 **Cost.** A new reason in the verdict log and the interfaces, which an older version cannot read. Where most validators keep silent, every node fetches a short blob, keeps it for the hour and offers it on.
 
 **Found by.** The promise check.
+
+## Proof that no design avoids it for a full blob
+
+*Assumed:* promise 1 holds with no trust in the network, up to 60% collude, the blob cannot be compressed, and links are the default ones.
+
+Take a slot with an honest builder, in which 60% keep silent and 5% are down, and an honest node that says "available" after receiving fewer bytes than the blob has. Whatever it heard came from the builder and from at most 35% of the validators.
+Now let that builder and that 35% be the colluders, send the node exactly the same, and send nobody else anything. The node cannot tell the two slots apart, since the others' silence looks the same, so it says "available" again.
+But now all that honest nodes have is what it received, which is less than the blob. That breaks promise 1. Votes and other signatures do not help, since 35% can all be colluders, in the committee too.
+
+So every honest node that says "available" there has received a blob's worth. 3,500 of them need 117 GB for 32 MiB, and in 4 s their uplinks and the builder's carry 44 GB. Most cannot say it.
+
+The bound is 12.6 MB a blob, or 4.6 MB if the colluders also ask, as they can without being told apart (derived). Between today's 650 kB and that, it is a missed target, and not a limit.

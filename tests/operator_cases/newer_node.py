@@ -25,7 +25,7 @@ def newer(request):
 
 def undecided(request):
     is_unknown = request.path.endswith("/decision")
-    status, body = (404, b'{"error": "not yet told"}') if is_unknown else call(network.gateway.port, request.path)
+    status, body = call(network.gateway.port, "/v1/slots/999/decision" if is_unknown else request.path)
     request.wfile.write(f"HTTP/1.0 {status} OK\r\n\r\n".encode() + body)
 
 
