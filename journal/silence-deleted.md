@@ -44,3 +44,6 @@ Seven planted bugs are each found within 4,000 histories.
 In the stories of `fooled`, colluders had answered pings and no polls. Now they say "yes" to every poll.
 
 **A wrong guess.** We first let the scripted honest holders of those stories answer every poll, as they had. Nodes outside the committee then passed. The script was wrong: it had honest members vouch for a blob that they had not counted, which had gone unseen while colluders gave no yeses.
+
+**Another.** We expected `outlasting-denial` to need only its `--silence` dropped. On default settings its members streamed every blob through the denial, even on its narrow links (real processes, scaled down), so no builder fell back. With four bands a node's own columns
+are half of a blob, so narrowing the link would hardly separate the two. The scenario key `links.drops_streams` now stands in for a narrow downlink, and 6 of 8 denied slots then carried data.

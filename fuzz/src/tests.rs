@@ -41,8 +41,8 @@ fn the_state_machines_seeds_reach_their_goals() {
     let downloaded = Reason::Available(Ground::Held);
     assert_eq!(reasons[..4], [passed, downloaded, failed, downloaded]);
     assert_eq!(reasons[5], downloaded, "a member that may download nothing has streamed the blob");
-    // The second script's node knows 16 validators, of whom withholding need not leave any a
-    // denier. No roll call may pass on so few, so it downloads, and fails if it may hold no blob.
+    // The second script's node knows 16 validators. No count may pass on so few,
+    // so it downloads, and fails if it may hold no blob.
     let mut refusing = node::scripts().swap_remove(1);
     refusing[0] &= !1;
     assert_eq!(node::play(&refusing)[0].reason, failed);

@@ -374,3 +374,9 @@ fn the_honest_in_a_view_leave_out_all_colluders_and_those_who_are_down() {
     let honest = |known| Premises { known, ..PREMISES }.honest();
     assert_eq!([9999, 8000, 6000, 100].map(honest), [3499, 1750, 0, 0]);
 }
+
+#[test]
+#[should_panic(expected = "has_roll_call")]
+fn two_bands_have_no_count() {
+    Count::of_members(&mut rng(1), &Premises { bands: 2, ..PREMISES }, (0..400).collect());
+}

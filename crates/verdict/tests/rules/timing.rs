@@ -47,3 +47,9 @@ fn a_timing_gives_back_its_parameters() {
     let times = [timing.slot(), timing.deadline(), timing.notice(), timing.custody()];
     assert_eq!(times, [6000, 2000, 3000, 7_200_000].map(ms));
 }
+
+#[test]
+fn only_an_earlier_deadline_brings_an_age_forward() {
+    let hastened = |deadline| Timing::new(12_000, deadline, None, 3600).unwrap().hasten(ms(900));
+    assert_eq!([2000, 4000, 9000].map(hastened), [450, 900, 900].map(ms));
+}
