@@ -20,6 +20,7 @@ fn known_to(route: &str) -> &'static [&'static str] {
         "/v1/namespaces/{namespace}/stream" => &["from"],
         "/v1/settlement/terms/{term}" => &["newest"],
         "/v1/settlement/proofs/{commitment}" => &["slot", "root", "offset"],
+        "/chain/v1/slots" => &["life"],
         "/chain/v1/events" => &["topics"],
         "/chain/v1/shares" => &["from", "wait_ms"],
         _ => &[],
