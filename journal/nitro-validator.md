@@ -38,6 +38,7 @@ All are real, on `anvil`, with the case `nitro_pool`.
 | What | Result |
 |---|---|
 | 12 random histories, behind a sound, a lagging, a forked, a pruned and a failing node | Of 2,720 reads, 154 gave the batch, 1,234 said "invalid", 1,332 said "not now", and none was wrong. |
+| 80 such histories | Of 17,584 reads, 871 gave the batch, 7,835 said "invalid", and none was wrong. |
 | The same case without the check of the bridge, of the ancestry, or of the earlier contracts | Each of the three calls a valid batch invalid. |
 | Gas to deploy the validator, and to add a contract | 3,362,000 and 1,886,000 |
 | Requests for one read | 2, or 3 at a node without the batch's state, and 5 more after a failure (derived) |
