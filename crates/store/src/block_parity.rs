@@ -95,7 +95,7 @@ pub(crate) enum Condition {
     Sound,
     /// Some byte of the file is wrong, whether or not that could be repaired.
     Damaged,
-    /// No trailer was found. The file is of an earlier format, cut short, or badly damaged.
+    /// No trailer was found. The file has none, or is cut short or badly damaged.
     Unprotected,
 }
 

@@ -12,7 +12,7 @@ use larkspur_wire::HeaderId;
 
 use crate::blob_file::{self, Draft, LOG_MAGIC};
 use crate::block_parity::{self, Condition, Recovered};
-use crate::drafts::{BLOB, DRAFT, band_name, file_name};
+use crate::names::{BLOB, DRAFT, band_name, file_name};
 use crate::{Folder, band_file, piece_log};
 
 /// The slot's blob, checked but for the header's signature: the columns of its file in their order, and then
@@ -24,7 +24,7 @@ pub(crate) fn load(folder: &dyn Folder, context: Context) -> Result<Custody, Dis
     } else if file.condition != Condition::Sound || blob_file::encode(&blob) != file.content {
         cov_mark::hit!(blob_is_mended);
         let name = file_name(context.slot, BLOB);
-        tracing::warn!("{name} is damaged or of an earlier format, and is written anew");
+        tracing::warn!("{name} is damaged or cut short, and is written anew");
         write_anew(folder, &blob);
     }
     drop(file);

@@ -11,7 +11,7 @@ use larkspur_protocol::{DiskError, Lack, Past};
 use larkspur_wire::Time;
 
 use crate::Folder;
-use crate::drafts::{file_name, parse_name};
+use crate::names::{file_name, parse_name};
 
 const SINCE: &str = "since-";
 /// The kind of the file that marks a slot as lost.

@@ -5,7 +5,7 @@ use larkspur_wire::{Header, Keys, PublicKey};
 
 use crate::Folder;
 use crate::band_file::MAGIC;
-use crate::drafts::band_name;
+use crate::names::band_name;
 
 /// Whether the folder's row of a slot begins as a band's file does, but with a header that the slot's `builder` has
 /// not signed. Damage looks so only if it hits the header and spares the bytes just before that.

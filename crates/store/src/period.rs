@@ -11,7 +11,7 @@ use larkspur_protocol::DiskError;
 use larkspur_wire::{Time, Timing};
 
 use crate::Folder;
-use crate::drafts::parse_name;
+use crate::names::parse_name;
 
 const PREFIX: &str = "period-";
 

@@ -96,8 +96,8 @@ fn an_earlier_runs_drafts_count_for_nothing_and_are_deleted() {
     let (folder, all) = (FakeFolder::default(), columns(Side::MIN, 1, 1));
     assert_eq!(write(&mut open(&folder), &all, 0..4), Ok(false));
     folder.create("blob.draft").unwrap();
-    let mut store = open(&folder);
     assert_eq!(drafts(&folder).len(), 2);
+    let mut store = open(&folder);
     store.execute(DiskRequest::ExpireCustody { before: 0, spared: 10 });
     assert!(drafts(&folder).is_empty());
     assert_eq!(write(&mut store, &all, 4..8), Ok(false));
