@@ -45,6 +45,8 @@ pub(super) struct Entry {
     pub seems_out: bool,
     /// Whether this node has streamed the blob.
     pub is_streamed: bool,
+    /// Whether this run has set out to confirm the slot.
+    pub was_to_be_confirmed: bool,
     /// Whether a repair has shown that the builder committed wrongly to a line under `header`.
     pub is_forged: bool,
     /// The lines that do not pass by their own proven cells, or as worked out from the whole blob.
