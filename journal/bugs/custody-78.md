@@ -5,11 +5,14 @@ It also counted them as lost, which was [custody-75](custody-75.md).
 
 **Cause.** A MAC covers its sender's latest slot, against replays. A node without a client stays at an old slot, so it and its peers refuse each other's datagrams.
 
-**Open.** No fix has been tried. To accept older MACs would let replays in. A lead is for a repair to ask silent custodians as a reader does, with a cookie.
-By reading, that is a new path through the endpoint, which drops cookies and answers without a MAC. Hellos have that MAC too, so a new process could not prove the leavers' addresses either.
+**Fix.** After an unanswered attempt, a repair makes every other request to a silent custodian as a reader, with a cookie, and all of them once that delivers (`endpoint/reading.rs`). So it sends no more than before.
+Hellos have the MAC too, so a new process cannot prove the leavers' addresses. It asks those at the addresses that discovery has given, which get four short requests a slot and then three times what they send.
+Only as many datagrams are read from an address as were asked of it, and a refusal without a MAC counts for nothing.
 
-**Test.** `a_new_disk_fills_from_leavers_whose_clients_have_stopped` is expected to fail. Its control, `a_new_disk_fills_from_leavers`, passes.
+*Lost, by reading.* To accept older MACs would let replays in. To have the leaver follow its peers' slots would let a process whose client has moved on answer hellos again, and take the validator's address from its successor.
 
-**Cost.** Nothing is lost while the leavers run. The node says 206 until a client is back or the slots expire.
+**Test.** `a_new_disk_fills_from_leavers_whose_clients_have_stopped` and `a_new_disk_fills_from_leavers_that_cannot_prove_their_addresses`, in virtual time.
+
+**Cost.** The first attempt at each such slot is wasted. The leavers deny nothing, so their slots without a blob stay unsure until they expire.
 
 **Found by.** A tester, on real processes.

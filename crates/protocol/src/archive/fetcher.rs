@@ -24,6 +24,8 @@ pub(super) struct NodeFetcher {
     /// Worked out only once lines are asked for, since it takes a hash for every peer.
     custodians: Option<Custodians>,
     holders: HolderSearch,
+    /// Whether it also turns to custodians whose addresses are unproven, which must be asked as a reader would.
+    pub uses_hints: bool,
 }
 
 impl NodeFetcher {
@@ -41,6 +43,7 @@ impl NodeFetcher {
             info: entry.info.clone(),
             custodians: None,
             holders: HolderSearch::default(),
+            uses_hints: false,
         }
     }
 
@@ -128,12 +131,20 @@ impl NodeFetcher {
                 peers.extend(self.info.members().filter(|&member| env.view().is_validated(member)));
                 peers[drawn..].shuffle(&mut env.rng);
             }
+            if self.uses_hints {
+                let (known, all) = (peers.len(), validators.numbers().iter().copied());
+                peers.extend(all.filter(|&peer| env.has_only_hint(peer)));
+                peers[known..].shuffle(&mut env.rng);
+            }
             return peers;
         };
         let context = self.info.context(&env.network());
         let custodians =
             self.custodians.get_or_insert_with(|| env.custodians(&context, validators));
         let mut peers = custodians.of(env.view(), band);
+        if self.uses_hints {
+            peers.extend(custodians.all(band).iter().filter(|&&peer| env.has_only_hint(peer)));
+        }
         custodians.shuffle(&mut env.rng, &mut peers, |&peer| peer);
         peers
     }

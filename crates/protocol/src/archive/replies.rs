@@ -64,6 +64,11 @@ impl Replies {
         self.0.entry(peer).and_modify(|latest| *latest = reply);
     }
 
+    /// Whether `peer` has been asked, and has not answered.
+    pub fn is_silent(&self, peer: Validator) -> bool {
+        self.0.get(&peer) == Some(&Reply::None)
+    }
+
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }

@@ -37,7 +37,14 @@ impl<R: Role> Endpoint<R> {
                 self.stateless_replies.push_back(from);
             }
             Datagram::Request(..) => return Err(Dropped::QueueFull),
-            Datagram::Open(_) | Datagram::Cookie(_) => return Err(Dropped::Misdirected),
+            Datagram::Cookie(cookie) => self.env.reading.take_cookie(from, size, cookie)?,
+            Datagram::Open(answer) => {
+                let sender = Party::Unauthenticated(self.env.reading.sender(from, size)?);
+                // Only what proves itself counts, so a refusal does not.
+                if answer.is_data() {
+                    self.role.receive(&mut self.env, sender, answer);
+                }
+            }
         }
         Ok(())
     }

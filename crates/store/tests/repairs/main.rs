@@ -44,8 +44,11 @@ fn network(slots: usize, timing: Timing, sets: impl IntoIterator<Item = Validato
     net
 }
 
-/// What one validator says to another in a datagram.
+/// What one validator says to another in a datagram, with a MAC or as a reader.
 fn message(bytes: &Bytes) -> Option<Message> {
-    let Ok(Datagram::FromPeer(datagram)) = Datagram::decode(bytes.clone()) else { return None };
-    Some(datagram.message)
+    match Datagram::decode(bytes.clone()).ok()? {
+        Datagram::FromPeer(datagram) => Some(datagram.message),
+        Datagram::Request(_, message) | Datagram::Open(message) => Some(message),
+        Datagram::Cookie(_) => None,
+    }
 }

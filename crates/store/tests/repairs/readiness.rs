@@ -2,10 +2,11 @@
 
 use std::ops::Range;
 
+use larkspur_protocol::Input;
 use larkspur_store::Folder;
 use larkspur_wire::Timing;
 
-use crate::net::TestNet;
+use crate::net::{TestNet, contact};
 use crate::{READY, message, network, set, timing};
 
 /// Runs through `seconds` until node `who` is ready, and gives that second.
@@ -337,7 +338,23 @@ fn a_new_disk_fills_from_leavers() {
 }
 
 #[test]
-#[ignore = "known bug custody-78: a readable slot is not repaired"]
 fn a_new_disk_fills_from_leavers_whose_clients_have_stopped() {
     fills_from_leavers(0..2);
+}
+
+/// The new process has the leavers' addresses only from third parties, and they answer no hello.
+#[test]
+fn a_new_disk_fills_from_leavers_that_cannot_prove_their_addresses() {
+    for size in [3, 62] {
+        let (leavers, stayer) = (0..size - 1, size - 1);
+        let mut net = network(60, Timing::DEFAULT, [set(0, 0..size), set(5, stayer..size + 2)]);
+        net.run_until(71);
+        net.without_client = leavers.clone();
+        net.run_until(131);
+        net.list_only(stayer..size + 2);
+        net.wipe(stayer);
+        leavers.for_each(|who| net.give(stayer, Input::Peer(contact(who))));
+        until_ready(&mut net, stayer, 132..250);
+        assert_eq!(lacking(&net, stayer, 0..5), [], "among {size}");
+    }
 }

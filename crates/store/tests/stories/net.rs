@@ -91,7 +91,7 @@ pub fn identity(who: usize) -> Identity {
     Identity { validator: Validator(who as u32), key: KEYS[who].public() }
 }
 
-fn contact(who: usize) -> Contact {
+pub fn contact(who: usize) -> Contact {
     Contact { validator: Validator(who as u32), address: address(who) }
 }
 

@@ -49,6 +49,7 @@ fn a_node_whose_repair_is_starved_calls_no_slot_lost() {
     net.give(0, Input::Decided { slot: 0, accepted });
     net.tamper = Box::new(|_, to, bytes| match Datagram::decode(bytes.clone()) {
         Ok(Datagram::FromPeer(it)) if to == 0 && it.message.slot() == Some(0) => None,
+        Ok(Datagram::Open(message)) if to == 0 && message.slot() == Some(0) => None,
         _ => Some(bytes),
     });
     net.run_until(200);

@@ -23,7 +23,7 @@ const OPEN: u8 = 3;
 /// A parsed datagram.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Datagram {
-    /// An answer for a reader, from anybody. Nodes and builders drop it unread.
+    /// An answer for a reader, from anybody. A node drops it unread, unless it has asked there as a reader.
     Open(Message),
     /// A message from a validator, not yet authenticated.
     FromPeer(PeerDatagram),

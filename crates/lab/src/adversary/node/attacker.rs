@@ -127,7 +127,7 @@ impl Attacker<'_> {
         match (self.memory.group.target, party) {
             (Target::All, _) => true,
             (Target::Committee, Party::Peer(peer)) => self.current.info.in_committee(peer),
-            (Target::Committee, Party::Reader(_)) => false,
+            (Target::Committee, Party::Reader(_) | Party::Unauthenticated(_)) => false,
         }
     }
 
