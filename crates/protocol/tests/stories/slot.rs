@@ -383,7 +383,6 @@ fn proof_of_two_headers_overrides_an_available_that_is_not_yet_with_the_disk() {
 }
 
 #[test]
-#[ignore = "known bug open-27: no node has evidence"]
 fn a_builder_that_shows_each_node_one_of_two_headers_leaves_evidence() {
     let (mut net, _) = with_voter();
     let blobs = [0, 1].map(|flavour| Fixtures::new(&net.population, 0, &blob(flavour)));
@@ -398,5 +397,6 @@ fn a_builder_that_shows_each_node_one_of_two_headers_leaves_evidence() {
     net.finish();
     let [first, second] = [0, 1].map(|who| net.verdict(who, 0).unwrap().header.unwrap());
     assert_ne!(first, second, "the set-up failed");
+    net.run_for(ms(1500));
     assert!((0..NODES).any(|who| net.proven_offence(who).is_some()), "no node has evidence");
 }
