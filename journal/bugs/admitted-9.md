@@ -19,6 +19,23 @@ Members cannot refuse a blob for one band that is not served either, since an ho
 What would close it is a commitment that proves the encoding, such as KZG. That is another design, and was not tried. Custodians keep the other lines of their band, and
 readers rebuild the blob around the spoilt ones.
 
+## The proof, and how far it goes
+
+**Claim.** With a commitment that does not prove its encoding, no protocol keeps promise 4 and also lets every honest custodian serve its proven lines of every blob that is called "available".
+
+**Assumptions.**
+
+1. A line is served with paths to a root in the signed manifest. Roots are hashes of cells, and BLAKE3 has no preimages or collisions that anybody can find.
+2. Nothing that the builder sends proves that *every* root is that of the blob's true line. Fingerprints and samples show only that the lines which a node has seen are right.
+3. Promise 4 holds although some honest custodians cannot be heard. Any one band's custodians may all be malicious, down or late, as far as a member can tell.
+4. Within the deadline, no honest node that a member must hear from extends the whole blob and hashes all of its lines again. A member on the ground `counted` has only its samples and its band.
+
+**Proof.** In slot A the builder is honest, and band `b` is silent towards the members. By 3 and 4 they say "available" without anybody having checked the roots of `b`. In slot B the builder commits to a random secret value in place of one cell of `b`, gives that cell to nobody, and seeds nothing of `b`.
+A member whose samples miss that cell and its lines sees only hashes in which the two differ, and by 1 and 2 cannot tell them apart. So it says "available" in B. The path of every cell in that column and that row contains a hash that depends on the secret. By 1 nobody can make one, so their custodians cannot serve them.
+
+**This is a limit of the commitment, and not of all designs.** Dropping 2 avoids it, by KZG or by a succinct proof of the encoding. Dropping 4 avoids it too, if every voter fetches and extends the whole blob, which gives up sampling. Neither was built or measured.
+To serve the *true* line in place of the committed one needs no new commitment, but a reader could check it only by fetching half of all columns, which is what it does today.
+
 **Test.** The scenario `spoilt-lines` is expected to fail.
 
 **Cost.** A read of a spoilt column fetches half of all columns.

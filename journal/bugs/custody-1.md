@@ -78,6 +78,30 @@ and at full size it would load the whole blob while the verdict waits for the sa
 
 To demand it only of a member whose view is full closes nothing, since colluders can leave a view.
 
+## The proof that it is a limit
+
+**Claim.** No design keeps promise 4, and also ensures that a blob outlives a member that says "available" of it and then loses its disk.
+
+**Assumptions.**
+
+1. Promise 4: with an honest builder, 60% malicious and 5% crashed, 99% of the honest members say "available" within 4 s. Malicious nodes may keep quiet, or act as honest ones would that have not been given the blob.
+2. In another slot the builder may be malicious, and any 35% of the validators may collude with it. They can compute all that honest nodes with the blob would send.
+3. A member learns nothing of who is honest but from its datagrams. Its disk may be destroyed as soon as its verdict is out. Colluders keep nothing.
+4. The blob is `L` bytes that do not compress.
+5. Either (a) the attacker may drop what the member sends, as promise 1 allows, or (b) the member's uplink carries fewer than `L` bytes in 4 s. At 25 Mbit/s that is 12.5 MB, and a full blob is 33.5 MB.
+
+**Proof.** Take 35% of the validators, `S`, and a member `m` among them. Call the others `R`.
+
+- In slot A the builder and `S` are honest. `R` is malicious or crashed, ignores whatever it gets from the builder and from `S` other than `m`, and otherwise acts as honest nodes would. With (a), it ignores `m` too. By 1, `m` says "available", for all but a hundredth of the choices of `m`.
+- In slot B the builder and all of `S` but `m` collude, and `R` is honest but for the same crashes. The colluders send `m` what they sent in A, and send `R` nothing. With (a), the attacker drops what `m` sends to `R`.
+
+The datagrams that reach `m` have the same distribution in both, so it says "available" in B too. Its disk is then destroyed. All that honest nodes know of the blob is what `m` has got through to `R`: nothing with (a), and fewer than `L` bytes with (b). So the blob is gone. B has only 35% colluding, and one crash more than A.
+
+**What it does not cover.** With a link that cannot be attacked and a blob of under 12.5 MB, it proves nothing. The trials above found no scheme for those, and the bound of 60/35 leaves almost no room at 4 MiB. But a design for such blobs alone would not remove the assumption from the guarantees, since the builder picks the length.
+Nor does it cover a chain with `colluders_max` under a half, where the honest alone outnumber the colluders, or a chain's quorum, which can and should contain many honest votes.
+
+The older two marked tests have a working link and a short blob, so they show the loss, and not its necessity. `a_blob_outlives_a_member_that_only_colluders_can_reach` is slot B with (a).
+
 **Test.** `forty_holders_hand_a_blob_on_within_its_slot`. `a_blob_outlives_a_member_that_votes_for_it_and_dies_at_the_deadline` now passes. `a_blob_of_four_mebibytes_outlives_a_member_that_votes_for_it_and_dies` and
 `a_blob_outlives_a_member_that_dies_as_it_votes_for_it` are expected to fail.
 `a_final_blob_has_a_holder_left_after_any_twentieth_of_the_validators_have_crashed` and `tests/real-chain-holders` show the quorum.

@@ -16,6 +16,9 @@ No order of offers can do much better, since the holder learns nothing from an a
 *Not kept.* To have a taker ask the holder for what is lost did not bring it a blob at a loss of a third (simulated, scaled down), so a copy relies on its spare pairs, as a band does.
 *Not built.* To spread each column's pairs over many takers would make the time all but certain, but takes a new kind of file and a new way to read.
 
+**It is no limit.** A design exists by the bytes. Send each proven pair of the 256 passing columns to two takers that are drawn in secret. With 35% honest and up, 58% of each column's pairs then reach an honest node, where half are needed, and a third copy makes that 73%.
+Three copies are about 250 MB, or 80 s of a usual uplink, before the manifests (all derived). That is tight, and takes the new kind of file and the new way to read. So the bug stays open. Nothing is lost unless the holder dies in that time, which is [custody-1](custody-1.md).
+
 **Test.** `a_blob_of_which_half_of_the_columns_pass_is_handed_on_within_ninety_seconds_in_every_draw` is marked, and plays up to 100 draws until one misses.
 `a_holder_hands_on_a_blob_of_which_half_of_the_columns_pass_within_ninety_seconds` passes, but by its one draw (59 s). A change that only alters what a node draws has about one chance in twelve of failing it.
 `crates/protocol/tests/custody/copies.rs` has real takers, and shows that the bands follow.
