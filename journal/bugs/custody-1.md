@@ -60,7 +60,7 @@ It now holds those back too, and asks its node to confirm.
 
 *Holders now share the work.* All used to send the bands in one order, so that many were hardly quicker than one. Each now has a secret order of its own, which needs no seats and gives colluders nothing to aim at.
 With 40 holders and 60% who accept and keep nothing, honest custodians have a full blob 6.3 s into its slot, where they had it at 20.7 s (simulated, scaled down to a grid of 128, one run each).
-A builder that serves fewer members still lengthens that: to a minute with one, or to [ten under further attack](custody-3.md).
+A builder that serves fewer members still lengthens that: to a minute with one, or [longer under further attack](custody-3.md).
 
 *Tried: members that have streamed begin at once.* In `crowded-liar` all 30 members were still on time (simulated, scaled down to a grid of 64). It was not kept. The builder picks the moment, so it gains under two seconds and closes nothing,
 and at full size it would load the whole blob while the verdict waits for the same disk.

@@ -3,14 +3,21 @@
 use std::collections::BTreeSet;
 
 use larkspur_protocol::Input;
-use larkspur_wire::{HeaderId, Hop, Message, Offence, Page, Poll, Question};
+use larkspur_wire::{BAND_CUSTODIANS, HeaderId, Hop, Message, Offence, Page, Poll, Question};
 
-use crate::stage::{NODE, colludes, full_blob, play, secs, stage, start_of};
+use crate::stage::{NODE, colludes, full_blob, play, population, secs, start_of};
 use crate::support::{Fixtures, TestNet, Who};
 
 /// The node has the manifest of one blob in slot 0, and this gives that and another.
 fn with_a_header(validators: usize) -> (TestNet, [Fixtures; 2]) {
-    let mut net = stage(validators, 16);
+    let mut population = population(validators, 16);
+    if validators < 256 {
+        population.network.band_custodians = BAND_CUSTODIANS;
+        population.chain.network = population.network;
+    }
+    let mut net = TestNet::new(population);
+    net.hosts.truncate(1);
+    net.loses = Box::new(|_| true);
     let blobs = [0, 1].map(|flavour| full_blob(&net, 0, flavour));
     net.start_node(NODE, |_| true);
     net.begin(0);
