@@ -203,7 +203,14 @@ fn a_node_that_loses_power_as_it_votes_repeats_its_verdict_unless_its_disk_is_go
             simulate(small(&format!("slots = 1\nfault = [{{ {fault} }}]"))).passed().entries(0);
         let count =
             |wanted: fn(&Fact) -> bool| entries.iter().filter(|it| wanted(&it.fact)).count();
-        assert_eq!(count(|fact| matches!(fact, Fact::Voted(_))), 13);
+        // A member that is back on its log before the deadline repeats its very vote.
+        let mut votes = Vec::new();
+        for entry in entries.iter().filter(|entry| matches!(entry.fact, Fact::Voted(_))) {
+            if kind != "restart" || !votes.contains(&(entry.by, &entry.fact)) {
+                votes.push((entry.by, &entry.fact));
+            }
+        }
+        assert_eq!(votes.len(), 13);
         count(|fact| matches!(fact, Fact::Shown { place: Place::Reply, .. }))
     };
     assert_eq!([replies("restart"), replies("wipe-disk"), replies("old-disk")], [13, 0, 0]);
