@@ -18,8 +18,8 @@ A tester lost the last hour's puts in three restores without `data_dir`, with he
 
 | Put | Why | What covers it |
 |---|---|---|
-| Its hour ended before the start. | No design can save it: validators have dropped it, and both copies were destroyed. | The ledger has a gap from the backup on, which is reported. Sources give the bytes if they have them. |
-| It repeated another archive's put, and was confirmed from that listing. | No table names this archive. | The other archive has it. `archive.everything` for one start copies it. |
+| Its hour ended before the start. | No design can save it: validators have dropped it, and both copies were destroyed. | The ledger has a gap from the backup on, which is reported, unless the backup has later records than payloads. Sources give the bytes if they have them. |
+| It was confirmed from a listing outside the namespace: another archive's, an earlier version's or a dishonest builder's. | No table names this archive. | `archive.everything` for one start copies it. |
 | Its namespace was first used after the backup. | The restored log does not name it. | `archive.namespaces`, or `archive.everything` for one start. |
 
 The last two are a choice, and not a proven limit. The gateway's inputs are those of a run in which the payload was only another rollup's, so a design that saves them must copy every blob of the hour at every start, up to 10 GB each time (derived), or have each put listed twice.

@@ -7,7 +7,7 @@
 //! Anybody can put into a namespace. Later blobs are therefore left alone, which bounds what a
 //! stranger can have archived by an hour of blobs for each start.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use larkspur_rollup::namespace::Namespace;
@@ -15,8 +15,7 @@ use larkspur_wire::Time;
 use tokio::time::sleep;
 
 use super::{Keeper, PAUSE};
-use crate::retrieval::archive::Receipt;
-use crate::retrieval::blob::CopyError;
+use crate::retrieval::archive::{ArchiveError, Receipt};
 use crate::retrieval::custodians::ReadClass;
 use crate::retrieval::own::{has_room_for_marker, namespace_of};
 use crate::retrieval::record::Record;
@@ -25,10 +24,18 @@ use crate::retrieval::record::Record;
 #[derive(Default)]
 pub(super) struct Recovery {
     namespaces: BTreeSet<Namespace>,
-    /// The slots that lack nothing in those namespaces.
+    /// The slots whose table has been searched for all of those.
     searched: BTreeSet<u64>,
     /// The slots that lack something, which is yet to be copied.
-    pub lacking: BTreeSet<u64>,
+    pub lacking: BTreeMap<u64, Lacking>,
+}
+
+/// What is to be copied of one blob.
+#[derive(Clone)]
+pub(super) struct Lacking {
+    record: Arc<Record>,
+    receipts: BTreeSet<Receipt>,
+    failures: u32,
 }
 
 impl Keeper {
@@ -63,44 +70,75 @@ impl Keeper {
         let search = async {
             loop {
                 self.search_before(until).await;
-                sleep(PAUSE).await;
+                if !self.copy_next().await {
+                    sleep(PAUSE).await;
+                }
             }
         };
         tokio::join!(biased; recall_identities, search);
     }
 
-    /// Tries once to copy what is lacking of each slot that began before `until`.
+    /// Finds what is lacking of each slot that began before `until`. That comes before any copying, so
+    /// that a slot whose hour ends first is reported.
     async fn search_before(&self, until: Time) {
         let mut records = Vec::from_iter(self.ledger.catalogue.borrow().recent.values().cloned());
         let searched = self.notes().recovery.searched.clone();
         records.retain(|record| record.start < until && !searched.contains(&record.slot()));
         records.retain(|record| self.ledger.decision(record.slot()).is_some());
-        records.sort_by_cached_key(|record| self.turn_of(record.slot()));
         for record in records {
-            let namespaces = self.notes().recovery.namespaces.clone();
-            if self.search(&record, &namespaces).await.is_ok() {
-                let recovery = &mut self.notes().recovery;
-                recovery.lacking.remove(&record.slot());
-                recovery
-                    .searched
-                    .extend((recovery.namespaces == namespaces).then(|| record.slot()));
+            let (slot, namespaces) = (record.slot(), self.notes().recovery.namespaces.clone());
+            let Ok(receipts) = self.search(&record, &namespaces).await else { return };
+            let recovery = &mut self.notes().recovery;
+            if !receipts.is_empty() {
+                recovery.lacking.insert(slot, Lacking { record, receipts, failures: 0 });
             }
-        }
-        let (expired, notes) = (self.ledger.expired(), &mut *self.notes());
-        for slot in notes.recovery.lacking.extract_if(.., |slot| Some(*slot) <= expired) {
-            tracing::error!(slot, "a slot's hour has ended, and its payloads are not archived");
-            notes.missed += 1;
+            recovery.searched.extend((recovery.namespaces == namespaces).then_some(slot));
         }
     }
 
-    /// Copies what the blob of `record` lists in `namespaces`, unless the archive owes that already.
+    /// Copies what is lacking of the slot whose turn it is, and tells whether it did.
+    async fn copy_next(&self) -> bool {
+        let expired = self.ledger.expired();
+        let waiting = {
+            let notes = &mut *self.notes();
+            for (slot, _) in notes.recovery.lacking.extract_if(.., |slot, _| Some(*slot) <= expired)
+            {
+                tracing::error!(slot, "a slot's hour has ended, and its payloads are not archived");
+                notes.missed += 1;
+            }
+            notes.recovery.lacking.clone()
+        };
+        let next = waiting
+            .into_iter()
+            .min_by_key(|(slot, lacking)| (lacking.failures, self.turn_of(*slot)));
+        let Some((slot, Lacking { record, receipts, .. })) = next else { return false };
+        let copy = async {
+            // Reading a blob that cannot be written would only load the custodians.
+            self.ledger.archive.probe().await?;
+            self.open(&record, ReadClass::Background).keep(&receipts).await
+        };
+        if Box::pin(copy).await.is_err() {
+            self.notes().recovery.lacking.entry(slot).and_modify(|lacking| lacking.failures += 1);
+            return false;
+        }
+        self.receipts.add(slot, receipts).in_background();
+        self.notes().recovery.lacking.remove(&slot);
+        tracing::info!(
+            slot,
+            "payloads in this archive's namespaces had no receipt, and are archived"
+        );
+        true
+    }
+
+    /// The receipts that would cover what the blob of `record` lists in `namespaces`, as far as the
+    /// archive does not owe that already.
     async fn search(
         &self,
-        record: &Arc<Record>,
+        record: &Record,
         namespaces: &BTreeSet<Namespace>,
-    ) -> Result<(), CopyError> {
+    ) -> Result<BTreeSet<Receipt>, ArchiveError> {
         let (archive, slot) = (&self.ledger.archive, record.slot());
-        let Some(listing) = &record.blob else { return Ok(()) };
+        let Some(listing) = &record.blob else { return Ok(BTreeSet::new()) };
         let in_namespace = |namespace: &Namespace| {
             (Receipt::Namespace(*namespace), listing.digests_in(*namespace))
         };
@@ -112,7 +150,7 @@ impl Keeper {
         listed.extend(whole.map(|(digest, _)| (Receipt::All, vec![digest])));
         listed.retain(|(_, digests)| !digests.is_empty());
         if listed.is_empty() {
-            return Ok(());
+            return Ok(BTreeSet::new());
         }
         // The rounds look after all that is wanted, or that has a receipt in either place.
         let mut owed = &self.receipts.of(slot).await | &self.wanted.receipts;
@@ -123,21 +161,9 @@ impl Keeper {
         }
         listed.retain(|(receipt, digests)| {
             !owed.contains(receipt)
+                && !owed.contains(&Receipt::All)
                 && !digests.iter().all(|digest| owed.contains(&Receipt::Payload(*digest)))
         });
-        if listed.is_empty() || owed.contains(&Receipt::All) {
-            return Ok(());
-        }
-        let lacking = BTreeSet::from_iter(listed.into_iter().map(|(receipt, _)| receipt));
-        self.notes().recovery.lacking.insert(slot);
-        // Reading a blob that cannot be written would only load the custodians.
-        archive.probe().await?;
-        Box::pin(self.open(record, ReadClass::Background).keep(&lacking)).await?;
-        self.receipts.add(slot, lacking).in_background();
-        tracing::info!(
-            slot,
-            "payloads in this archive's namespaces had no receipt, and are archived"
-        );
-        Ok(())
+        Ok(listed.into_iter().map(|(receipt, _)| receipt).collect())
     }
 }
