@@ -119,7 +119,7 @@ async fn root(
 struct ProofQuery {
     slot: Option<u64>,
     offset: Option<u64>,
-    /// The root that the caller's contract has for `slot`.
+    /// The root that the caller's contract has for the proof's slot.
     root: Option<Hex<32>>,
 }
 
@@ -140,10 +140,14 @@ async fn proof(
         (Some(slot), Some(Hex(root))) => collector.prove_against(slot, root, &commitment).await,
         (Some(slot), None) => collector.prove_in(slot, &commitment).await,
         (None, None) => collector.prove(&commitment, &slots).await,
-        (None, Some(_)) => return Err(Problem::bad_request("`root` needs `slot`")),
+        (None, Some(Hex(root))) => match slots.first() {
+            Some(&oldest) => collector.prove_against(oldest, root, &commitment).await,
+            None => Err(Lacking::NotYet),
+        },
     };
     // After a failure of the archive, an older slot may yet be proven.
     if slot.is_none()
+        && root.is_none()
         && proof.as_ref().is_err_and(|lacking| *lacking != ArchiveError::Unreachable.into())
         && let Some(further) =
             Box::pin(gateway.finder.further_slot(party, &commitment, &slots)).await
