@@ -33,12 +33,16 @@ class Member:
         with open(folder / f"{self.name}.toml", "a") as config:
             config.write(text)
 
-    def start(self, **options):
-        """Starts the process, and waits until it answers. The chain joins it at its next slot."""
+    def adopt_archive(self):
+        """Gives a gateway's archive its identity before the first start, as its operator would."""
         config = folder / f"{self.name}.toml"
         if self.adopts_archive and (self.command == "gateway" or "enabled = true" in config.read_text()):
             self.adopts_archive = False
             run("adopt-archive", "--config", config.name)
+
+    def start(self, **options):
+        """Starts the process, and waits until it answers. The chain joins it at its next slot."""
+        self.adopt_archive()
         self.process = start(self.name, self.command, "--config", f"{self.name}.toml", program=LARKSPURD, **options)
         while not self.health():
             if self.process.poll() is not None:

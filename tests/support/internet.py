@@ -153,6 +153,7 @@ class Validator(fleet.Member):
 
     def __init__(self, name, host, size, boot=None, link="", command="node"):
         self.name, self.port, self.command, self.host = name, host.http, command, host
+        self.adopts_archive = True
         self.api = chain_client.Node("http://{}:{}".format(*host.http), by_hand.secret)
         output("keygen", f"{name}.key")
         discovery = f"boot = {json.dumps([boot])}" if boot else 'listen = "[::]:9301"'
@@ -174,6 +175,7 @@ builder.open = true
 """)
 
     def start(self):
+        self.adopt_archive()
         arguments = [*self.host.enter[1:], LARKSPURD, self.command, "--config", f"{self.name}.toml"]
         self.process = start(self.name, *arguments, program="nsenter")
         while not self.health():
