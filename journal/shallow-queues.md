@@ -33,7 +33,8 @@ The pacer gives out 5 ms of the uplink at a time, which is 312 kB at 500 Mbit/s,
 | `SO_MAX_PACING_RATE` or `SO_TXTIME` | They do nothing without the `fq` discipline, which is no default. |
 | A shorter lead in the machine | Each late wake-up of the event loop would idle the link. |
 | A strict token bucket in the sending threads | It never makes up lost time, so a busy host would seed at a fraction of its rate on every path. |
-| **Bursts of 6 kB, and one long burst once 10 ms are lost** | A path with a deep queue loses no rate. A policer sees few long bursts if the thread is mostly on time. |
+| **For nodes: bursts of 6 kB, and one long burst once 10 ms are lost** | A path with a deep queue loses no rate. A policer drops only the pieces of that burst. |
+| **For builders: the same, with 90 ms of calm between long bursts** | Each long burst ruins all the strands under way. A thread that loses over a tenth of its time now gives that up. |
 
 The spacing is by bytes and ahead of the kernel, so it holds however runs are packed. But a packet for segmentation offload can then be 6 kB at most, where it was 64 kB.
 
@@ -50,11 +51,18 @@ Wrong guess: that a late thread could be forgiven one more burst. It already sen
 
 ## On real processes
 
-Three validators, 8 MiB blobs, on a machine with three times more work than cores (*real*). All voted in five slots of five in both cases.
+Three validators and five slots, on a machine with three to twenty times more work than cores (*real*, one run each). Builders first had no calm (0e0d184d), which was the second wrong guess: it passed at grid 256 and failed at 512.
 
-| Case | Lost at the queue or policer | Mean verdict |
-|---|---|---|
-| Queues of 16 kB before 250 Mbit/s | 13% | 0.97 s |
-| A policer of 16 kB at the builder's 500 Mbit/s | 47% | 1.19 s |
+| Case | Calm | Slots in which all voted | Lost on the way | Mean verdict |
+|---|---|---|---|---|
+| 8 MiB, queues of 16 kB before 250 Mbit/s | none | 5 | 13% | 0.97 s |
+| 8 MiB, a policer of 16 kB at the builder's 500 Mbit/s | none | 5 | 47% | 1.19 s |
+| 32 MiB, queues of 16 kB before 1 Gbit/s | none | 5 | 0.1% | 1.50 s |
+| 32 MiB, that policer | none | 4, and at most 2 under more load | 36% | 3.16 s |
+| The same, run beside it | 90 ms | 5 | 12% | 2.45 s |
+| 32 MiB, a policer of 6 MB | none | 5 | 0 | 1.85 s |
+| The same, run beside it | 90 ms | 5 | 0 | 1.97 s |
+
+So the calm costs a starved builder about 6% where no policer is. No idle machine and no link over 1 Gbit/s was measured.
 
 **Test.** `shallow_queues` in `tests/operator_cases`, and the unit tests of `interleaving.rs` and `spacing.rs`.

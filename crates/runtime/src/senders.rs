@@ -54,10 +54,10 @@ impl std::fmt::Debug for Senders {
 }
 
 impl Senders {
-    /// Starts a thread for each of `outboxes`, which share an uplink of this rate.
-    pub(super) fn start(outboxes: Vec<Outbox>, up_bits_per_s: u64) -> io::Result<Self> {
+    /// Starts a thread for each of `outboxes`, which share one `spacing`.
+    pub(super) fn start(outboxes: Vec<Outbox>, spacing: Spacing) -> io::Result<Self> {
         let (batches, queue) = bounded::<(Instant, Batch)>(BATCHES_MAX);
-        let spacing = Arc::new(Mutex::new(Spacing::new(up_bits_per_s, Instant::now())));
+        let spacing = Arc::new(Mutex::new(spacing));
         for mut outbox in outboxes {
             let (queue, spacing) = (queue.clone(), spacing.clone());
             tasks::spawn_thread("sender", move || {

@@ -7,7 +7,11 @@
 //! A thread that wakes late has lost time, which only a longer burst can make up. That is put off for as long
 //! as can be, so that a policer sees a rare long burst and not many, and a link with a deep queue loses no rate.
 //!
-//! Invariant: spacing holds no datagram back for more than [`LAG_MAX`] after such a link would have taken it.
+//! A node loses only the datagrams of such a burst, but a builder loses every strand that is under way. So
+//! a builder leaves a *calm* between two of them, and gives up the time that it cannot make up so.
+//!
+//! Invariant: without a calm, spacing holds no datagram back for more than [`LAG_MAX`] after such a link would
+//! have taken it. With one, a sender that loses under a tenth of its time still keeps its rate.
 
 use std::time::{Duration, Instant};
 
@@ -16,6 +20,8 @@ use std::time::{Duration, Instant};
 pub(super) const BURST_BYTES: usize = 6000;
 /// How far a sender falls behind before it makes all of that up.
 const LAG_MAX: Duration = Duration::from_millis(10);
+/// A builder's calm. It is four times as long as a strand is under way, so most get through a policer.
+pub(super) const BUILDERS_CALM: Duration = Duration::from_millis(90);
 /// A shorter wait is spun out, since a sleep would overshoot it.
 const SLEEP_MIN: Duration = Duration::from_micros(50);
 
@@ -27,26 +33,36 @@ pub(super) struct Spacing {
     link_free_at: Instant,
     /// When the next burst may leave.
     next_at: Instant,
-    is_catching_up: bool,
+    /// When the latest long burst began. It has all that was due by then.
+    caught_up_at: Instant,
+    /// The least time from one long burst to the next.
+    calm: Duration,
 }
 
 impl Spacing {
-    pub fn new(bits_per_s: u64, now: Instant) -> Self {
+    pub fn new(bits_per_s: u64, calm: Duration, now: Instant) -> Self {
         Self {
             bits_per_s: bits_per_s.max(1),
             link_free_at: now,
             next_at: now,
-            is_catching_up: false,
+            caught_up_at: now,
+            calm,
         }
     }
 
     /// Books a burst of `bytes` that the machine gave out at `handed_at`, and says when it may leave.
     pub fn book(&mut self, handed_at: Instant, bytes: usize, now: Instant) -> Instant {
-        let due = self.link_free_at.max(handed_at);
+        let mut due = self.link_free_at.max(handed_at);
+        if due + LAG_MAX < now {
+            if !self.calm.is_zero() {
+                due = now - LAG_MAX;
+            }
+            if self.caught_up_at + self.calm <= now {
+                self.caught_up_at = now;
+            }
+        }
         self.link_free_at = due + self.time_for(bytes);
-        self.is_catching_up =
-            due + if self.is_catching_up { Duration::ZERO } else { LAG_MAX } < now;
-        let leaves_at = if self.is_catching_up { now } else { self.next_at.max(now) };
+        let leaves_at = if due < self.caught_up_at { now } else { self.next_at.max(now) };
         self.next_at = leaves_at + self.time_for(bytes);
         leaves_at
     }
@@ -72,9 +88,9 @@ mod tests {
 
     /// When each of 10,000 bursts leaves, if they are handed over 5 ms ahead of the link and the thread
     /// is so `late` for each.
-    fn departures(late: impl Fn(u32) -> Duration) -> Vec<Duration> {
+    fn departures(calm: Duration, late: impl Fn(u32) -> Duration) -> Vec<Duration> {
         let start = Instant::now();
-        let (mut spacing, mut now) = (Spacing::new(480_000_000, start), start);
+        let (mut spacing, mut now) = (Spacing::new(480_000_000, calm, start), start);
         let depart = |index: u32| {
             let handed_at = start + GAP * index.saturating_sub(50);
             let leaves_at = spacing.book(handed_at, BURST_BYTES, now.max(handed_at));
@@ -97,15 +113,15 @@ mod tests {
 
     #[test]
     fn a_timely_thread_passes_a_policer_at_full_rate() {
-        let times = departures(|index| GAP * (index % 10) / 10);
+        let times = departures(BUILDERS_CALM, |index| GAP * (index % 10) / 10);
         assert!(policed(&times).all(|passes| passes));
         assert!(times[9999] <= GAP * 10_001);
     }
 
     #[test]
-    fn a_late_thread_loses_no_rate() {
+    fn a_late_node_loses_no_rate() {
         for late in [GAP * 3, GAP * 30] {
-            let times = departures(|_| late);
+            let times = departures(Duration::ZERO, |_| late);
             assert!(
                 times.iter().zip(0..).all(|(&at, index)| at <= GAP * (index + 2) + LAG_MAX + late)
             );
@@ -114,9 +130,26 @@ mod tests {
 
     #[test]
     fn rare_stalls_cost_a_policer_only_their_own_time() {
-        let times = departures(|index| if index % 200 == 199 { GAP * 10 } else { Duration::ZERO });
+        let times =
+            departures(
+                BUILDERS_CALM,
+                |index| if index % 200 == 199 { GAP * 10 } else { Duration::ZERO },
+            );
         let passed = Vec::from_iter(policed(&times));
         assert!(passed.iter().filter(|&&passes| passes).count() > 9500);
         assert!(passed.windows(2).filter(|pair| pair == &[true, false]).count() <= 5);
+        assert!(times[9999] <= GAP * 10_000 + 2 * LAG_MAX);
+    }
+
+    #[test]
+    fn most_strands_of_a_late_builder_pass_a_policer() {
+        let times =
+            departures(
+                BUILDERS_CALM,
+                |index| if index % 20 == 19 { GAP * 10 } else { Duration::ZERO },
+            );
+        // A strand of a full grid is under way for 240 bursts.
+        let passed = Vec::from_iter(policed(&times));
+        assert!(passed.windows(240).filter(|span| !span.contains(&false)).count() > 5000);
     }
 }

@@ -4,6 +4,7 @@ use std::io;
 use std::net::{SocketAddr, UdpSocket};
 use std::os::fd::AsFd;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use larkspur_protocol::tuning::endpoint::PACER_LEAD;
@@ -18,6 +19,7 @@ use super::senders::Senders;
 use super::socket::{
     LocalAddresses, ReadingPort, Received, Refusals, SidePort, Socket, bind_shared,
 };
+use super::spacing::{BUILDERS_CALM, Spacing};
 
 /// The shallowest queue, or the smallest bucket of a policer, that a path is expected to have.
 const QUEUE_BYTES_MIN: f64 = 16e3;
@@ -132,7 +134,8 @@ impl Udp {
     /// Makes this socket a builder's, on which `count` threads seal and send, evenly at this rate.
     pub fn with_senders(self, count: usize, up_bits_per_s: u64) -> io::Result<Self> {
         let outboxes = (0..count).map(|_| self.socket.another_outbox(true)).collect();
-        Ok(Self { senders: Some(Senders::start(outboxes, up_bits_per_s)?), ..self })
+        let spacing = Spacing::new(up_bits_per_s, BUILDERS_CALM, Instant::now());
+        Ok(Self { senders: Some(Senders::start(outboxes, spacing)?), ..self })
     }
 
     /// Has a thread send a node's datagrams evenly at this rate, if what the node gives out at a time would
@@ -141,7 +144,8 @@ impl Udp {
         if up_bits_per_s as f64 / 8.0 * PACER_LEAD.as_secs_f64() <= QUEUE_BYTES_MIN {
             return Ok(self);
         }
-        let senders = Senders::start(vec![self.socket.another_outbox(false)], up_bits_per_s)?;
+        let spacing = Spacing::new(up_bits_per_s, Duration::ZERO, Instant::now());
+        let senders = Senders::start(vec![self.socket.another_outbox(false)], spacing)?;
         Ok(Self { senders: Some(senders), ..self })
     }
 
