@@ -20,3 +20,14 @@ If junk arrives at `k` times the link's rate, the queue passes about one packet 
 Promise 1 then forbids "available". A secret committee raises the price by the ratio of validators to members, since every validator must be flooded, and [has costs of its own](../secret-committee.md). It leaves the argument as it is.
 
 This proves nothing about the size of flood that suffices today, which a design could raise.
+
+## An independent check
+
+This judgement is model-labelled, and was made by reading.
+
+**It stands in part:** against an attacker with unbounded bandwidth, who is not among the validators.
+
+It proves nothing about the colluders, whose uplinks are bounded. Their 150 Gbit/s over 140 honest members make `k` about 4 at 250 Mbit/s. The honest uplinks have 87 Gbit/s, so they could win over a third of each link, which is 46 MB in 4 s (derived).
+That is more than a blob. We know of no design that achieves it, but the argument does not rule one out.
+
+The marked test lies outside, since its colluders spend 5 Mbit/s each. It remains a bug.

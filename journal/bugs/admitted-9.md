@@ -41,3 +41,10 @@ To serve the *true* line in place of the committed one needs no new commitment, 
 **Cost.** A read of a spoilt column fetches half of all columns.
 
 **Found by.** The project's own records.
+
+## An independent check
+
+This judgement is model-labelled, and was made by reading.
+
+**It falls.** The argument is sound for a commitment of hashes, but the task asks only for a commitment to each cell. With KZG over both dimensions, a cell that verifies lies on the codeword, so a builder cannot spoil a line.
+Nobody has shown that this misses the deadline. `spoilt-lines` shows a cost of the chosen commitment, and remains a bug.

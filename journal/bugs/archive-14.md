@@ -23,3 +23,10 @@
 To take the table gives a wrong 404 in B, so A keeps its gap. The data that would prove it no longer exists. A certified root would do, where settlement was running. 0cca2d5f had no settlement, so no slot of the marked history has one.
 
 **Found by.** A tester, on real processes.
+
+## An independent check
+
+This judgement is model-labelled, and was made by reading.
+
+**It stands,** and the marked test lies inside it. Step 1 must also say that nobody has all of the blob's payloads, since a follower could commit to those again, as it does to the empty bundle.
+It is the same limit as [gateway-19](gateway-19.md): after the hour, nothing can be checked of which nobody kept the evidence.

@@ -27,3 +27,10 @@ The last two are a choice, and not a proven limit. The gateway's inputs are thos
 **Test.** `a_put_that_snapshots_of_both_folders_lack_is_saved`, which failed before, `a_backup_without_this_gateways_offers_loses_no_put_of_the_last_hour`, `the_longest_puts_outlast_snapshots_of_both_folders`, `no_history_with_restores_of_both_folders_and_many_lies_breaks_a_promise`, and the case `archive_rolled_back`.
 
 **Found by.** Reading, and then a tester.
+
+## An independent check
+
+This judgement is model-labelled, and was made by reading.
+
+**The first kind stands,** as a loss: no design serves bytes of which every copy is gone. That it can go *unreported* is not proven, since a record that lists the put in the archive's namespace shows the loss.
+The other two kinds are no limit, as this file says. None of the three has a marked test.

@@ -112,3 +112,12 @@ The older two marked tests have a working link and a short blob, so they show th
 2,437 ms (simulated, full scale). The example's committee must have about three quarters of its validators. From 256 validators its members fetch every blob, so a full one is final about 8.5 s later at 50 Mbit/s (derived). The word takes up to eight polls of each validator for a blob that nearly all custodians lacked. With 60% colluding no quorum is both safe and attainable.
 
 **Found by.** The review of 2bef8d9.
+
+## An independent check
+
+This judgement is model-labelled, and was made by reading.
+
+**It stands in part:** for a blob that is longer than the member can upload before it votes, and for any blob if the member's link may be attacked. We found no design for those, and the figures are right.
+Two assumptions were unstated. The member gets nothing of the blob before the slot starts, and its memory is lost with its disk.
+
+`a_blob_outlives_a_member_that_only_colluders_can_reach` lies inside the proof. The two older marked tests, with a working link and at most 4 MiB, lie outside it. They remain a bug.

@@ -26,3 +26,14 @@ The manual replaces disks only while the operator's other nodes are up, and a sm
 **Test.** `restored_folders_are_unsure_while_the_last_keeper_is_away` must fail.
 
 **Found by.** The author of the rule, by reading.
+
+## An independent check
+
+This judgement is model-labelled, and was made by reading.
+
+**It stands only as a trade-off.** No signal is both never wrong and given while a validator is out of reach. But no promise demands the second.
+A node could count a rejected slot as unsure until every validator has answered for it. That is never wrong, and since `unsure_slots` does not hold up `/health`, it costs only the permission to replace a disk while a validator is away.
+It would be of no use in a large network, where one always is, so there the limit is real.
+
+The marked test lies outside. It has four validators, and that rule passes it. A node already withholds the signal for one keeper in twenty.
+Assumption 2 is also too strong since [the fence](../fence.md), by which a node knows that a slot was given to another folder.

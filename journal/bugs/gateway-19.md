@@ -30,3 +30,11 @@ with payloads.
 So it cannot tell A from B, and a 404 is wrong in B. A witness who still has the bytes, or whom the gateway trusts, would decide it. Settlement's signers are such a witness: a certified root covers only true listings. That is not built. It would add their honesty to what a 404 assumes, and would cover only slots that were certified, which the marked history's is not.
 
 **Found by.** The review.
+
+## An independent check
+
+This judgement is model-labelled, and was made by reading.
+
+**It stands for a slot with no certified root,** and the marked test lies inside it. It is the same limit as [archive-14](archive-14.md).
+
+For a certified slot a design exists, which is the one that [open-17](open-17.md) needs. The proof also says nothing of a future format in which a listing must prove its digest.

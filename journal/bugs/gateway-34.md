@@ -29,3 +29,12 @@ three slots later. The false record's own slot still needs the operator, as docs
 To take D2 undoes confirmed puts in B, or denies them. To keep D1 is the bug in A. The only answer that is wrong in neither is to deny nothing and ask the operator, which is what it does. Other hosts do not decide it, since in either run they may share the faulty client or lie.
 
 **Found by.** The seeded histories. An independent check found that their excuses were too wide.
+
+## An independent check
+
+This judgement is model-labelled, and was made by reading.
+
+**It stands in part.** No gateway can tell which of its client's two decisions is true, and the marked test, which asks that the later one be taken, lies inside that.
+
+It is wrong that the only safe answer is to deny nothing. A gateway could keep both decisions, and deny only what neither blob lists. That is right in A and in B, since one of the two is true in each.
+So the stop of *all* Keccak 404s remains a bug, wherever both tables can be read.

@@ -28,3 +28,14 @@ a gateway sees just what one on a late chain sees. So no design closes this with
 A 404 before then is wrong in B, so A cannot have one either. The two runs are the marked test and its twin. Unlike open-5, B is within the stated assumption, which bounds only the lag of announcements. Only a further input, the chain's word on its finality, tells them apart.
 
 **Found by.** The promise check.
+
+## An independent check
+
+This judgement is model-labelled, and was made by reading.
+
+**It falls.** Step 3 leaves out an input. In B the custodians serve a blob that lists the payload, and in A they serve none.
+
+A gateway could ask the validators which header they hold for each undecided slot, and read those tables. If all have answered and no table lists the payload, a 404 is right whatever the chain decides.
+Otherwise it waits, as today. Silent colluders and a builder that signs two headers may force that wait, but the marked test has neither, and this design passes it and its twin.
+
+To demand `/chain/v1/finality` of every client, as the fence is demanded, would avoid the bug too. The proof holds only for a gateway that reads nothing of an undecided slot.

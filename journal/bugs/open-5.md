@@ -26,3 +26,14 @@ So a design must assume one input that is not delayed, or have an input that dep
 The marked history has one input that B lacks: punctual announcements over an hour before. Remembering them for good would pass it. But the gateway's inputs there are also those of run C, in which its first five announcements were early by d and all has been punctual since. To be right in the marked history it must hold back each 404 by d, and so for ever in C, where a faulty client chooses d. A memory of M leaves this bug after M, and ends C's delay after M. No M avoids both, and M is an hour.
 
 **Found by.** A tester, on real processes.
+
+## An independent check
+
+This judgement is model-labelled, and was made by reading.
+
+**It stands in part:** a 404 that rests on reports, and does not wait for the chain to include something new, needs one current source.
+
+It falls for gateways in general. The nonce avoids the bug, as the proof says. That builders take no put from a follower is a choice of this design, since they could take one hash from anybody. The price is a slot for each 404.
+
+The marked test lies outside. Its gateway can put, its validators are current, and it has seen punctual announcements. Run C shows only that to remember those can delay 404s, which is no wrong answer.
+A history in which nothing was ever punctual would lie inside. [security-15](security-15.md) and [security-16](security-16.md) are the other side of the same limit.

@@ -100,3 +100,10 @@ peers in common are not among those that both ask, and one that is so far behind
 Two such processes can also sign different headers of a builder that has signed both. So "a key never votes both ways" was too strong: it never signs "unavailable".
 
 `one_key_two_clients` (real) and `two_clients_across_a_partition_bring_one_verdict` are marked.
+
+## An independent check
+
+This judgement is model-labelled, and was made by reading.
+
+**The limit stands,** and both marked tests lie inside it, on one assumption: the chain names validators, and not their processes. A chain that registered one life for each key would avoid both histories.
+That changes the chain's own state, which is not ours to design. Even that would not separate two clones of a running machine.

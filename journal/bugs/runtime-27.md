@@ -60,3 +60,14 @@ That is a proof for the moment of the write. It does not show that the window mu
 a call and a sync on the slot's critical path. That was not built: few hosts boot in 12 s.
 
 `a_reboot_looks_like_an_image_from_before_a_verdict` plays both histories. `a_member_that_reboots_after_it_was_given_the_slot_has_a_verdict` is marked.
+
+## An independent check
+
+This judgement is model-labelled, and was made by reading.
+
+**It falls.** The proof dismisses a word to the client before the write, but that word can carry the verdict.
+
+The client durably keeps the first verdict that it is told for a slot, and gives it back at a join. A process that has rebooted records that one if there is one, and else decides.
+With the cut between the word and the write, both histories then end with the same verdict on every disk. With the cut before the word, nothing was written anywhere. The client's record is trusted already.
+
+It costs a call and a second sync before each vote, or none if the client's copy is the record. That may be a bad bargain for so rare a miss, but it is a design. The marked test remains a bug.

@@ -28,3 +28,14 @@ only moves the sync to the client's disk. What remains is to tell "unavailable" 
 **Cost.** One more sync for a member, in a slot whose header is late or missing.
 
 **Found by.** The review, as what runtime-11 leaves.
+
+## An independent check
+
+This judgement is model-labelled, and was made by reading.
+
+**It falls.** Histories 1 and 3 differ at the client, which got a vote in 3 and none in 1.
+
+Let the node sync a note at the announcement that means "unavailable, unless the client has my vote", and let the client sync a vote before it casts it. In 1 nothing is written after the announcement, so no disk can make the verdict late.
+In 3 the client gives the vote back. The client's sync is only in 2 and 3, where disks are quick. The marked test is history 1, so this design passes it, and it remains a bug.
+
+A narrower limit is likely: a sync of an *available* that is still under way at the deadline may or may not land, so no final verdict can be told then. That is not proven here, and the marked test does not play it.

@@ -45,3 +45,12 @@ It asks at most 256, so it gives none with over 426 validators, or about 405 if 
 A 404 before then is wrong in B, so A cannot have one for k slots, and the liar chooses k. A host could be made to prove its report by the votes of slot n + k, but the gateway that is behind does not know that slot's validators or randomness, so it must wait for a report that it cannot check. A design can outvote the host only by assuming more, such as an honest majority of reporters or a clock that is less than k slots behind. Either turns B's 503 into a wrong 404.
 
 **Found by.** A tester.
+
+## An independent check
+
+This judgement is model-labelled, and was made by reading.
+
+**It stands in part:** from reports alone, a gateway cannot outvote one host and stay right with only one honest one. That is the limit of [open-5](open-5.md).
+
+It falls for a gateway that can put. On a report that is far ahead, it puts a nonce. If that comes back in a slot below the reported one, the report was false, and the gateway can drop that host.
+This assumes nothing more, since in B the nonce cannot land below n + k. It costs one put for each liar. The marked test's gateway can put, so the test lies outside the proof.

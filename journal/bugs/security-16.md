@@ -21,3 +21,10 @@ Four validators of seven still cannot speak for the set, since all four may coll
 A 404 is wrong in B, so A cannot have one. This is [open-5](open-5.md)'s argument, with the one current host among the validators. Naming one honest host in `gateway.nodes` ends it.
 
 **Found by.** A tester.
+
+## An independent check
+
+This judgement is model-labelled, and was made by reading.
+
+**It stands for a 404 that rests on reports,** from a gateway whose own client may lag. The marked test asks only what 40 reports of 100 prove, so it lies inside.
+This is the limit of [open-5](open-5.md), and has the same way out: a nonce in a blob needs no report, and costs a slot for each 404.

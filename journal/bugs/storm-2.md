@@ -28,3 +28,16 @@ But now all that honest nodes have is what it received, which is less than the b
 So every honest node that says "available" there has received a blob's worth. 3,500 of them need 117 GB for 32 MiB, and in 4 s their uplinks and the builder's carry 44 GB. Most cannot say it.
 
 The bound is 12.6 MB a blob, or 4.6 MB if the colluders also ask, as they can without being told apart (derived). Between today's 650 kB and that, it is a missed target, and not a limit.
+
+## An independent check
+
+This judgement is model-labelled, and was made by reading.
+
+**It stands for a blob of over 12.6 MB** at full scale, if the 60% tell nodes outside the committee nothing that counts. The figures are right. In the second slot the honest would answer, so the first must have the 60% act as nodes that lack the blob, which they can.
+
+No marked test lies inside it as CI runs them.
+
+- `other_nodes_hold_any_blob_that_members_can` stands for 4 MiB, which is under both bounds.
+- The twelve scenarios are scaled down to a grid of 64. The blob then has 0.5 MB, and an uplink carries 5.2 MB in 4 s. They fail because `holdable_share` forbids the download, and not for want of bytes (derived).
+- At full scale, seven of them would lie inside: `deny-most`, `deny-late`, `hostile-ruthless`, `attack-crowded-samples`, `attack-herd`, `attack-last-word` and `attack-spent-samples`.
+- Five would not. `mid-4000-fallback` has 10.4 MB. In `power-cuts` 70% are honest. In `confirmed`, `attack-ping-storm` and `attack-ruthless-turncoats` some colluders say "yes", so over 60% do.
