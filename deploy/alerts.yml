@@ -140,6 +140,13 @@ groups:
         annotations:
           summary: Some of the chain's decisions or some blobs' tables are missing, so a gateway says 503 where it might say 404.
 
+      - alert: LarkspurPutsStuck
+        expr: larkspur_gateway_longest_wait_seconds > 900 or larkspur_gateway_unknown_puts > 0
+        for: 5m
+        labels: { severity: warn }
+        annotations:
+          summary: A durable put is stuck, and its client's later ones may wait for it. The gateway's log names it, and its status says why.
+
       - alert: LarkspurCheckFailing
         expr: larkspur_check_failing > 0
         for: 5m

@@ -1,5 +1,7 @@
 # A queue in the archive
 
+[The log of puts](a-log-of-puts.md) has replaced this design, whose code is in 4bc85499.
+
 ## The problem
 
 A durable put that had got 202 was only in `data_dir`, which operators wipe and restore ([open-1](bugs/open-1.md)). The archive outlives that, but the gateway may not delete from it, and puts and gets must work if it cannot be listed.

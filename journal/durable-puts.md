@@ -1,5 +1,7 @@
 # Puts that outlive a connection and a process
 
+[The log of puts](a-log-of-puts.md) has replaced this design, whose code is in 4bc85499.
+
 [One owner for a put](one-owner-for-a-put.md) has since changed how lines are offered, and what a wiped gateway does. The payload is now [in the archive too](a-queue-in-the-archive.md).
 
 ## The problem

@@ -1,5 +1,7 @@
 # One owner for a put
 
+[The log of puts](a-log-of-puts.md) has replaced this design, whose code is in 4bc85499.
+
 ## The problem
 
 A put's state lay in the outbox, the trails, the outcomes and the arrears, and each request ran its own loop over them. Testers showed second copies, changed outcomes, broken order and wrong charges (puts-1 to puts-11).

@@ -13,3 +13,7 @@
 **Cost.** A put waits for its client's earlier ones, and 20 ms more.
 
 **Found by.** An independent check.
+
+**Proof that no design avoids it.** A batcher has frames 1 and 2 in flight, and posts each commitment when its own thread gets to it. In history A it posts them in the order of their answers. In history B the thread of frame 1 stalls after it has read its answer, and frame 2 reaches L1 first.
+The gateway's inputs are the same in both, up to its last answer: Alt-DA has no call by which a batcher says that it has posted. It must answer both puts in history A, so it does in B, where op-node drops a frame.
+The marked test's narrower demand fails too. A gateway that gets only frame 2 cannot tell a frame 1 that is still on its way from one that a standby on another archive has just confirmed, or that the batcher has posted as calldata. To refuse frame 2 would stall that rollup for good.

@@ -8,10 +8,12 @@
 
 Three holes in this fix are [puts-42](puts-42.md), [puts-44](puts-44.md) and [puts-47](puts-47.md).
 
-**Open.** Snapshots of both folders look like a long stop, as in [archive-26](archive-26.md), and after that the queue must go on. So does a copy of both whose gateway is restarted again before its doubtful puts have ended (by reading).
+**What was left.** Snapshots of both folders look like a long stop, as in [archive-26](archive-26.md), and after that the queue must go on. So does a copy of both whose gateway is restarted again before its doubtful puts have ended (by reading).
 
-**Test.** `a_fresh_backup_revives_no_failed_put`, `no_restore_revives_a_put_that_ran_out_of_time`, `a_backup_revives_no_put_that_never_fitted` and `an_original_data_dir_keeps_its_queue_over_a_long_stop`. `snapshots_of_both_folders_revive_no_failed_put` is expected to fail.
+**Test.** `a_fresh_backup_revives_no_failed_put`, `no_restore_revives_a_put_that_ran_out_of_time`, `a_backup_revives_no_put_that_never_fitted` and `an_original_data_dir_keeps_its_queue_over_a_long_stop`. `snapshots_of_both_folders_revive_no_failed_put` was expected to fail.
 
 **Cost.** A gateway that has lost or moved `data_dir` fails the unpublished puts that are over 640 s old at its start, by default. Before, the limit was 55 minutes after a loss, and there was none after a move. For a put of over half a blob the limit is eight slots, or 96 s (a tester saw it with 2 s slots), since by then it may have failed for want of room.
 
 **Found by.** A tester, on real processes.
+
+**Fixed** by [the log of puts](../a-log-of-puts.md), which replaces the code and the tests above. A put no longer fails, so a restore has no failure to undo. It is `queued` before and after, and is published once. The test is now `snapshots_of_both_folders_change_no_status`.

@@ -13,3 +13,8 @@
 **Cost.** One more read for each status of a published put. It gets 503 while a failure of the same payload is damaged or unreadable ([puts-43](puts-43.md)). A hole in this fix is [puts-45](puts-45.md).
 
 **Found by.** A tester, on real processes.
+
+**Proof that no design avoids it.** Under bb811bb2, take history 1: a put of X fails, and a later one is published in slot s. In history 2 a put of X is published in slot s, and a later one fails.
+Both leave `puts/published` with slot s and `puts/failed` with the bare cause, and no file in `data_dir`. The ledger is the same, since a failed put is in no blob. An object's time is no part of it, and no copy keeps that.
+So every later version gives both one answer. History 1 needs `published`, which its client has been told and which is final. History 2 needs anything else. The migration keeps `published`, which is what both released versions said in both, and is true of the bytes.
+Puts under the log are not affected, and nor are failures under 4bc85499, which name the slot.

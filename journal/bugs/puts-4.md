@@ -13,3 +13,7 @@
 **Cost.** That ordinary put takes as long as the line before it.
 
 **Found by.** A tester, on real processes.
+
+**Proof that no design avoids it.** Take a client that has X queued behind A at gateway G, and a second gateway H that shares nothing with G but the chain. Somebody puts X at H, while G cannot reach any builder.
+To H and to the builders this history is the same as one in which G has no put at all, and there H must publish X. So X is listed in the namespace before A. No later act can unlist it.
+G could publish X a second time after A, and report that copy. That was weighed with the log of puts, and rejected: followers of the namespace would still see X first, and would now see it twice.

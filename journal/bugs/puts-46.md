@@ -14,3 +14,5 @@ A fix is left to try: compare the start of the success's slot with the ticket's 
 **Cost.** Such a put's file names its first slot, so a rollback to bb811bb2 can hide it, as the changelog says.
 
 **Found by.** A tester, on real processes.
+
+**Fixed** by [the log of puts](../a-log-of-puts.md), which replaces the code and the tests above. A put's record says from when a copy counts, so nothing that is repaired later can end it. The test is now `a_repeat_after_half_an_hour_never_has_the_earlier_puts_status`.

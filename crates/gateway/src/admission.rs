@@ -17,8 +17,8 @@ use tokio::time::{Instant, sleep};
 
 use super::memory::Memory;
 use super::quota::Quota;
-use super::readiness::StorePace;
 use super::refusal::PutRefusal;
+use super::store_pace::StorePace;
 
 /// After so many slots without a confirmation, besides the time that the chain takes to decide, a queue
 /// counts as stuck. It covers one failed slot.
@@ -100,11 +100,7 @@ impl Admission {
 
     /// Takes on a put of `bytes`, for as long as the result is kept.
     pub fn admit(&self, client: &Client, bytes: usize) -> Result<Claim, PutRefusal> {
-        self.admit_as(client.id(), bytes)
-    }
-
-    pub fn admit_as(&self, client: ClientId, bytes: usize) -> Result<Claim, PutRefusal> {
-        let room = self.find_room(client, bytes)?;
+        let room = self.find_room(client.id(), bytes)?;
         self.store_pace.note_taken_on(bytes.min(self.side.capacity_bytes()), self.patience);
         Ok(room)
     }
@@ -117,6 +113,16 @@ impl Admission {
             cov_mark::hit!(gateway_is_stuck);
             return Err(PutRefusal::Stuck);
         }
+        self.claim(party, bytes)
+    }
+
+    /// Takes on a durable put of `bytes`. It waits out any outage, so it has a share apart from its
+    /// client's ordinary puts, and is taken on even if those are stuck.
+    pub fn admit_durable(&self, client: ClientId, bytes: usize) -> Result<Claim, PutRefusal> {
+        self.claim(Party::Client(!self.pseudonym_of(client)), bytes)
+    }
+
+    fn claim(&self, party: Party, bytes: usize) -> Result<Claim, PutRefusal> {
         // If only two such payloads fit a blob, each uses up half of one.
         let blob_bytes = self.side.capacity_bytes();
         let bytes = blob_bytes / (blob_bytes / charged_bytes(self.side, bytes));

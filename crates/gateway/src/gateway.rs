@@ -1,37 +1,53 @@
 //! A [`Gateway`], and the parts that it is made of.
 
-use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::Duration;
 
 use larkspur_chain_view::state::NodeState;
+use larkspur_http::ration::Ration;
+use larkspur_rollup::bundle::payload_bytes_max;
 use larkspur_runtime::watch;
-use larkspur_wire::{Network, Time};
+use larkspur_wire::{Network, SlotInfo, Time};
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, RwLock};
+use tokio::time::Instant;
 
-use super::Clock;
-use super::admission::Admission;
-use super::durable::{Arrival, Mirror, Outcomes};
-use super::last_offer::LastOffer;
-use super::memory::Memory;
-use super::offer::Builders;
-use super::order::Lines;
-use super::outbox::Outbox;
-use super::quota::Account;
-use super::repeats::Obstacles;
-use super::retrieval::finder::Finder;
-use super::retrieval::keeper::Keeper;
-use super::retrieval::ledger::Ledger;
-use super::retrieval::wanted::Wanted;
-use super::trails::Trails;
+use crate::admission::Admission;
+use crate::clock::Clock;
+use crate::memory::Memory;
+use crate::offer::Builders;
+use crate::order::Lines;
+use crate::puts::jobs::{Arrivals, Jobs};
+use crate::puts::log::Log;
+use crate::puts::spool::Spools;
+use crate::retrieval::finder::Finder;
+use crate::retrieval::keeper::Keeper;
+use crate::retrieval::ledger::Ledger;
+use crate::retrieval::wanted::Wanted;
+use crate::sight::Sight;
+
+/// How many ordinary puts may be unsettled. One whose client has hung up counts until its window is decided.
+const UNSETTLED_MAX: usize = 50_000;
+
+/// How far a gateway has got with what earlier runs have left.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Stage {
+    Started,
+    /// It has read the log, and cannot yet look for the queue of an earlier version. Ordinary puts go ahead.
+    Read,
+    /// It has read the log, and every open put has its job.
+    Recalled,
+    /// Both `data_dir` and the archive have the spools of those puts.
+    Copied,
+}
 
 /// A gateway. It works only while its keeper [runs](Keeper::run), and [`Gateway::run_puts`] does.
 pub struct Gateway {
     pub(crate) network: Network,
     pub(crate) state: NodeState,
     pub(crate) clock: Clock,
+    /// When this run began, by the wall clock and by the steady one.
+    pub(crate) started: (Time, Instant),
     /// The record of the chain's decisions.
     pub ledger: Arc<Ledger>,
     /// What confirms puts, and keeps the archive.
@@ -41,28 +57,26 @@ pub struct Gateway {
     /// What each ration of memory may take.
     pub memory: Memory,
     pub(crate) admission: Admission,
-    pub(crate) lines: Lines,
-    /// The durable puts that wait for their 202, which they get in the order of their tickets.
-    pub(crate) acknowledgements: Lines,
-    pub(crate) last_offer: LastOffer,
-    pub(crate) obstacles: Mutex<Obstacles>,
-    pub(crate) trails: Trails,
-    /// The start of the last slot in which each client had a payload of over half a blob.
-    pub(crate) last_large: Mutex<HashMap<u64, Time>>,
-    /// The quotas of the keys that have made a put in this run.
-    pub(crate) accounts: Mutex<BTreeMap<[u8; 32], Account>>,
     pub(crate) builders: Arc<dyn Builders>,
-    pub(crate) are_notes_failing: AtomicBool,
-    /// How many of the latest blobs in a row a probe could not read.
-    pub(crate) unread_blobs: AtomicUsize,
-    pub(crate) outbox: Mutex<Outbox>,
-    pub(crate) outcomes: Outcomes,
-    pub(crate) mirror: Mirror,
-    /// The durable puts that [`Gateway::run_puts`] has yet to take over.
-    pub(crate) arrivals: Mutex<Vec<Arrival>>,
-    pub(crate) has_arrivals: Notify,
-    /// The number of the last ticket of earlier runs, once the trails and the outbox have what those left.
-    pub(crate) recalled_serial: watch::Sender<Option<u64>>,
+    pub(crate) sight: Sight,
+    /// The ordinary puts, which are confirmed in the order in which they came.
+    pub(crate) lines: Lines,
+    /// The durable puts that wait for their 202, which they get in the order of their turns.
+    pub(crate) acknowledgements: Lines,
+    pub(crate) log: Log,
+    pub(crate) spools: Spools,
+    /// Read while a spool is repaired. To write it is to wait for the repairs that have begun.
+    pub(crate) spool_upkeep: RwLock<()>,
+    /// Whoever appends to the log holds this lock, and takes it before the log's.
+    pub(crate) jobs: Mutex<Jobs>,
+    pub(crate) places: Ration,
+    pub(crate) arriving: Arrivals,
+    /// Wakes the planner.
+    pub(crate) has_news: Notify,
+    pub(crate) wants_records: Notify,
+    pub(crate) stage: watch::Sender<Stage>,
+    /// Whether the outcomes of earlier versions have been taken in.
+    pub(crate) has_migrated: watch::Sender<bool>,
 }
 
 impl Gateway {
@@ -80,33 +94,62 @@ impl Gateway {
         let keeper = Arc::new(Keeper::new(ledger.clone(), wanted.into(), clock.clone()));
         let (side, slot) = (network.side, network.timing.slot());
         let memory = Memory::new(side, slot, patience);
-        let finder = Finder::new(ledger.clone(), keeper.clone(), clock.clone(), &memory);
-        let admission = Admission::new(side, slot, patience, &memory);
         Self {
             network,
             state,
+            started: (clock(), Instant::now()),
+            finder: Finder::new(ledger.clone(), keeper.clone(), clock.clone(), &memory),
+            admission: Admission::new(side, slot, patience, &memory),
+            sight: Sight::new(ledger.clone(), keeper.clone(), clock.clone(), patience),
+            log: Log::new(ledger.clone(), builders.key()),
+            spools: Spools::new(ledger.clone()),
             clock,
-            trails: Trails::new(ledger.notebook.clone()),
-            recalled_serial: watch::Sender::new((!ledger.notebook.has_files()).then_some(0)),
-            outcomes: Outcomes::new(ledger.clone(), keeper.clone()),
-            mirror: Mirror::new(ledger.clone(), builders.key()),
             ledger,
             keeper,
-            finder,
             memory,
-            admission,
+            builders,
             lines: Lines::default(),
             acknowledgements: Lines::default(),
-            last_offer: LastOffer::default(),
-            obstacles: Mutex::default(),
-            outbox: Mutex::default(),
-            arrivals: Mutex::default(),
-            has_arrivals: Notify::new(),
-            last_large: Mutex::default(),
-            accounts: Mutex::default(),
-            builders,
-            are_notes_failing: false.into(),
-            unread_blobs: 0.into(),
+            spool_upkeep: RwLock::default(),
+            jobs: Mutex::default(),
+            places: Ration::new("puts whose outcome is not known", UNSETTLED_MAX, 1.0),
+            arriving: Arrivals::default(),
+            has_news: Notify::new(),
+            wants_records: Notify::new(),
+            stage: watch::Sender::new(Stage::Started),
+            has_migrated: watch::Sender::new(false),
         }
+    }
+
+    /// The length of the longest payload.
+    pub fn payload_bytes_max(&self) -> usize {
+        payload_bytes_max(self.network.side)
+    }
+
+    /// Waits until the start has reached `stage`.
+    pub(crate) async fn reach(&self, stage: Stage) {
+        let mut reached = self.stage.subscribe();
+        while *reached.borrow_and_update() < stage {
+            reached.changed().await.expect("the gateway is a sender");
+        }
+    }
+
+    /// A stamp for a new record.
+    pub(crate) fn stamp(&self) -> u64 {
+        self.log.book().stamp((self.clock)())
+    }
+
+    pub(crate) fn latest_announced(&self) -> Option<Arc<SlotInfo>> {
+        self.state.read(|snapshot| snapshot.schedule.slots.values().next_back().cloned())
+    }
+
+    /// The time between the chain's slots.
+    pub(crate) fn pace(&self) -> Duration {
+        self.state.read(|snapshot| snapshot.schedule.pace())
+    }
+
+    /// How long the chain has lately taken to decide a slot.
+    pub(crate) fn finality(&self) -> Duration {
+        self.state.read(|snapshot| snapshot.finality.delay())
     }
 }

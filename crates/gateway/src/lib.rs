@@ -4,13 +4,10 @@
 //! that it has confirmed is in its archive, so killing it loses nothing, and any other gateway with
 //! that archive can take its place.
 //!
-//! - `put` takes on a put for as long as its client waits, and `durable` one that outlives the process.
-//! - `publish` offers a payload to one builder after another, until it has been read back out of a blob
-//!   that the chain accepted. `offer` talks to the builders, `backlogs` holds a busy client's uploads
-//!   back, and `admission` and `quota` say which
-//!   puts are taken on. `trails` remembers those that are yet to be confirmed.
-//! - `outbox` gives each payload one put that publishes it, and keeps durable puts in order. `repeats`
-//!   finds a payload in recent blobs.
+//! - `puts` logs each put, and offers its payload to one builder after another, until it has been read
+//!   back out of a blob that the chain accepted.
+//! - `offer` talks to the builders, and `backlogs` holds a busy client's uploads back.
+//! - `admission` and `quota` say which puts are taken on, and `sight` finds a payload in recent blobs.
 //! - `order` confirms each client's puts in the order in which they came.
 //! - `retrieval` does that reading back, keeps the archive, and answers gets.
 //! - `memory` divides the memory for payloads.
@@ -18,31 +15,28 @@
 
 mod admission;
 mod backlogs;
+mod clock;
 mod config;
-mod durable;
 mod gateway;
-mod last_offer;
 mod memory;
 pub mod notebook;
 pub mod offer;
 mod order;
-mod outbox;
-mod publish;
-mod put;
+mod puts;
 mod quota;
 mod readiness;
 mod refusal;
-mod repeats;
 pub mod retrieval;
-mod ticket;
-mod trails;
+mod sight;
+mod store_pace;
 
 pub use self::admission::Client;
+use self::clock::Clock;
 pub use self::config::ArchiveConfig;
-pub use self::durable::PutStatus;
 pub use self::gateway::Gateway;
 pub use self::memory::Memory;
 pub use self::offer::root_cause;
+pub use self::puts::status::{PutStatus, QueueStatus};
 pub use self::quota::Quota;
 pub use self::readiness::Hindrance;
 pub use self::refusal::PutRefusal;
@@ -51,7 +45,5 @@ pub use self::retrieval::custodians::read_from_custodians;
 /// The longest that a chain may take to decide a slot, for puts and gets to follow it.
 const FINALITY_MAX: std::time::Duration = std::time::Duration::from_mins(30);
 
-/// This machine's clock, which may be wrong and may step.
-pub(crate) type Clock = std::sync::Arc<dyn Fn() -> larkspur_wire::Time + Send + Sync>;
 /// A put's timeout, unless the operator sets another.
 pub const DEFAULT_PATIENCE: std::time::Duration = std::time::Duration::from_secs(64);

@@ -3,18 +3,12 @@
 //! | File, under `gateway/` and a name for the chain and the gateway's first key | Each line |
 //! |---|---|
 //! | `archive` | the identity of the gateway's archive, and then its origin and its reach |
-//! | `stamp` | what tells this very file from a copy, and then the identity of the archive |
 //! | `pace` | the machine's boot, when the most punctual announcement was due, and the uptime when it came |
 //! | `receipts/SLOT` | a receipt that the archive has had for that slot |
 //! | `disputes/SLOT` | a record that the consensus client's decision on that slot has contradicted |
 //! | `damaged/SLOT` | none: the archive has lost something of that slot, which could not be mended |
-//! | `quotas/KEY` | a time, the bytes that the quota of the key with that hash then lacked, and a put that it may owe for |
-//! | `offers/TIME` | a put with an offer that lapses then, the first slot that may have it, and its builder |
-//! | `puts/TICKET` | none: it has the payload of a durable put that has not ended |
-//! | `shares/TICKET` | none: a further client has put that payload |
-//! | `ended` | the least and the greatest number of a ticket whose put has ended |
-//! | `outcomes/SLOT` | how a durable put has ended |
-//! | `outcomes-copied` | nothing of use: the archive's outcomes have been copied here |
+//! | `log` | a record of the log of puts, from its latest checkpoint on |
+//! | `spool/NAME` | none: it has the payloads of some durable puts |
 //! | `probe` | nothing of use: it is written in each slot, to find out whether that works |
 //!
 //! Invariants:
@@ -42,10 +36,8 @@ use tokio::time::{sleep, timeout};
 use self::files::Folder;
 pub(crate) use self::files::{DRAFT, Files};
 #[cfg(test)]
-pub(crate) use self::memory::{Memory, WayBack};
+pub(crate) use self::memory::Memory;
 
-/// The file that shows whose notes these are, and whether they are a copy. bb811bb2 wrote none.
-pub(crate) const STAMP: &str = "stamp";
 /// How long a caller that must go on waits for the disk.
 const PATIENCE: Duration = Duration::from_secs(2);
 /// The pause before a job that has failed is tried again.
@@ -149,12 +141,6 @@ impl Notebook {
     #[cfg(test)]
     pub(crate) fn reopened(&self) -> Self {
         self.files.clone().map(Self::new).unwrap_or_default()
-    }
-
-    /// Holds up every job beside the others, until the result is dropped.
-    #[cfg(test)]
-    pub(crate) async fn stall_long_jobs(&self) -> tokio::sync::OwnedSemaphorePermit {
-        self.aside.clone().unwrap().acquire_many_owned(ASIDE_MAX as u32).await.unwrap()
     }
 
     /// Holds up all jobs for this `time`, as a slow sync does.

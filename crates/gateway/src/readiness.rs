@@ -1,19 +1,14 @@
 //! Whether a gateway can confirm puts. It finds that out with no put, since a load balancer sends
 //! none to a gateway that is not ready.
 
-mod store_pace;
-
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use tokio::time::sleep;
 
-pub(crate) use self::store_pace::StorePace;
 use crate::gateway::Gateway;
 
-/// By how many slots the ledger may lag the decisions.
-const LEDGER_LAG_SLOTS: u32 = 2;
 /// By how many slots more than usual the decisions may lag the announcements.
 const DECISION_LAG_SLOTS: u32 = 3;
 /// How many blobs in a row may be unreadable. One may be lost through no fault of the gateway's.
@@ -33,7 +28,7 @@ pub enum Hindrance {
     LedgerBehind,
     #[error("the gateway cannot read from the validators, so no put is confirmed")]
     NoReads,
-    #[error("puts wait for an object of the archive's queue that cannot be read; the log names it")]
+    #[error("puts wait for an object or a file of their log that cannot be read; the log names it")]
     UnreadableQueue,
     #[error("the gateway is catching up with the last half hour's slots, and puts wait for that")]
     CatchingUp,
@@ -50,7 +45,7 @@ pub enum Hindrance {
 impl Gateway {
     /// What keeps puts from being confirmed, if anything does.
     pub fn hindrance(&self) -> Option<Hindrance> {
-        if self.mirror.is_held_up() {
+        if self.log.progress.borrow().is_held_up {
             return Some(Hindrance::UnreadableQueue);
         }
         if self.admission.store_pace.is_too_slow() {
@@ -59,16 +54,16 @@ impl Gateway {
         if self.admission.is_client_late.load(Ordering::Relaxed) {
             return Some(Hindrance::LateDecisions);
         }
-        if self.unread_blobs.load(Ordering::Relaxed) > UNREAD_BLOBS_MAX {
+        if self.sight.unread_blobs.load(Ordering::Relaxed) > UNREAD_BLOBS_MAX {
             return Some(Hindrance::NoReads);
         }
         let (slot, origin) = (self.network.timing.slot(), self.ledger.known_origin());
         let (head, told_for) = (
             self.keeper.head(),
-            self.obstacles.lock().joined.map(|joined| joined.elapsed()).unwrap_or_default(),
+            self.sight.obstacles.lock().joined.map(|joined| joined.elapsed()).unwrap_or_default(),
         );
-        let caught_up = self.obstacles.lock().caught_up;
-        if caught_up.is_none_or(|time| time.elapsed() >= slot) && self.lacks_many_records() {
+        let caught_up = self.sight.obstacles.lock().caught_up;
+        if caught_up.is_none_or(|time| time.elapsed() >= slot) && self.sight.lacks_many_records() {
             return Some(Hindrance::CatchingUp);
         }
         self.state.read(|snapshot| {
@@ -92,33 +87,9 @@ impl Gateway {
             let unrecorded =
                 snapshot.decisions.iter().find(|decision| decision.info.slot >= first)?;
             // Many decisions may come at once, so the ledger must also have had the time.
-            let has_had = self.obstacles.lock().behind_since?.elapsed();
+            let has_had = self.sight.obstacles.lock().behind_since?.elapsed();
             let lag = decided?.start.since(unrecorded.info.start);
             (lag >= slot && has_had >= slot).then_some(Hindrance::LedgerBehind)
-        })
-    }
-
-    /// Reads a little of each new blob, until it is dropped. That the ledger grows does not show that
-    /// reads work, since another gateway on the archive may write the records.
-    pub(crate) async fn probe_reads(&self) {
-        let mut last = None;
-        loop {
-            let changes = self.keeper.ledger_changes();
-            if let Some((slot, is_read)) = self.keeper.probe_read(last).await {
-                let unread =
-                    if is_read { 0 } else { self.unread_blobs.load(Ordering::Relaxed) + 1 };
-                self.unread_blobs.store(unread, Ordering::Relaxed);
-                last = Some(slot);
-            }
-            changes.await;
-        }
-    }
-
-    /// Whether the ledger keeps up with the decisions.
-    pub(crate) fn is_ledger_current(&self) -> bool {
-        let decided = self.state.read(|snapshot| Some(snapshot.decisions.latest()?.info.start));
-        decided.zip(self.keeper.head()).is_some_and(|(decided, (_, start, _))| {
-            decided.since(start) < LEDGER_LAG_SLOTS * self.network.timing.slot()
         })
     }
 
@@ -129,7 +100,7 @@ impl Gateway {
 
     /// Whether the last probe of `data_dir` has failed.
     pub fn cannot_take_notes(&self) -> bool {
-        self.are_notes_failing.load(Ordering::Relaxed)
+        self.sight.are_notes_failing.load(Ordering::Relaxed)
     }
 
     /// Keeps trying all that a put needs, so that a gateway that gets no puts still knows its health.
@@ -174,7 +145,7 @@ impl Gateway {
             let notebook = &self.ledger.notebook;
             notebook.replace("probe".into(), "probe\n".into()).in_background();
             let (flushed, ()) = tokio::join!(notebook.flush(), self.builders.probe(&info));
-            self.are_notes_failing.store(flushed.is_err(), Ordering::Relaxed);
+            self.sight.are_notes_failing.store(flushed.is_err(), Ordering::Relaxed);
             let Some(after) = info.slot.checked_add(1) else { return };
             next = after;
         }

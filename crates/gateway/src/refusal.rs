@@ -46,8 +46,14 @@ pub enum PutRefusal {
     Late,
     #[error("an earlier put of this batcher has failed, so this one would be out of order")]
     OutOfOrder,
-    #[error("another put of these bytes is under way, and may pass this client's earlier puts")]
+    #[error("another put of these bytes is under way, and has not been confirmed in time")]
     OutOfTurn,
+    #[error("both copies of the payload are lost or cannot be read; put it again, or abandon it")]
+    Damaged,
+    #[error("`after` is beyond slot {0}, which is the latest that has been announced")]
+    AfterUnannounced(u64),
+    #[error("this put is another API key's")]
+    NotOwn,
     #[error("this gateway cannot tell yet whether the payload has been published")]
     Unsure,
 }
@@ -75,6 +81,8 @@ impl From<PutRefusal> for Problem {
         let (status, wait) = match refusal {
             PutRefusal::QuotaSpent(wait) => (StatusCode::TOO_MANY_REQUESTS, wait),
             PutRefusal::OverQuota(_) => return Self::new(StatusCode::PAYLOAD_TOO_LARGE, refusal),
+            PutRefusal::AfterUnannounced(_) => return Self::bad_request(refusal),
+            PutRefusal::NotOwn => return Self::new(StatusCode::FORBIDDEN, refusal),
             // Room comes back a blob at a time.
             _ => (StatusCode::SERVICE_UNAVAILABLE, RETRY_AFTER),
         };

@@ -9,6 +9,7 @@ use larkspur_chain_view::confirmation::Confirmation;
 use larkspur_chain_view::finding::Check;
 use larkspur_chain_view::snapshot::Outlook;
 use larkspur_chain_view::state::NodeState;
+use larkspur_gateway::QueueStatus;
 use larkspur_gateway::retrieval::keeper::ArchiveStatus;
 use larkspur_protocol::readiness::Abstention;
 use larkspur_protocol::{Backlog, Counters, DiskReply, Dropped, Event, EventKind, Input, Output};
@@ -45,6 +46,7 @@ pub(crate) struct Gauges {
     pub peers: usize,
     pub missing_decisions: usize,
     pub archive: ArchiveStatus,
+    pub queue: QueueStatus,
     pub view_share: f64,
     pub backlog: Backlog,
     pub queued_bytes: usize,
@@ -212,6 +214,11 @@ impl Metrics {
         now.gauge("latest_slot", gauges.slot.unwrap_or(0) as usize, "The last slot announced.");
         now.gauge("peers", gauges.peers, "Peers whose address is checked.");
         now.gauge("decision_gaps", gauges.missing_decisions, "Gaps in the last hour's decisions.");
+        let QueueStatus { queued, unknown, longest_wait } = gauges.queue;
+        now.gauge("gateway_queued_puts", queued, "Durable puts that are queued.");
+        now.gauge("gateway_unknown_puts", unknown, "Durable puts whose status is unknown.");
+        let help = "How long the oldest durable put has waited in its line.";
+        now.gauge("gateway_longest_wait_seconds", longest_wait.as_secs() as usize, help);
         let archive = gauges.archive;
         now.gauge(
             "gateway_unsure_slots",

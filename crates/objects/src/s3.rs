@@ -52,8 +52,6 @@ struct Prefix {
     /// It tries for 4 to 10 s. Some stores take one write a second for each name, and the gateways on
     /// an archive write the same names at the same moment.
     writes: PrefixStore<AmazonS3>,
-    /// It repeats nothing, and so hides no failure.
-    first_tries: PrefixStore<AmazonS3>,
 }
 
 impl S3 {
@@ -87,7 +85,6 @@ impl S3 {
             Ok::<_, Failure>(Arc::new(Prefix {
                 reads: connect(&path, 3, BackoffConfig::default())?,
                 writes: connect(&path, 12, BackoffConfig { init_backoff, max_backoff, base: 2.0 })?,
-                first_tries: connect(&path, 0, BackoffConfig::default())?,
                 path,
             }))
         };
@@ -167,13 +164,6 @@ impl Store for S3 {
 
     async fn put(&self, name: &str, content: Bytes, may_replace: bool) -> Result<bool, Failure> {
         Store::put(&self.prefix().await?.writes, name, content, may_replace).await
-    }
-
-    async fn replace(&self, name: &str, content: Bytes) -> Result<bool, Failure> {
-        match Store::put(&self.prefix().await?.first_tries, name, content.clone(), true).await {
-            Ok(_) => Ok(true),
-            Err(_) => self.put(name, content, true).await.map(|_| false),
-        }
     }
 
     fn list(&self, folder: &str) -> BoxStream<'static, Result<String, Failure>> {
@@ -266,22 +256,6 @@ mod tests {
                 axum::serve(listener, routes).await
             });
             assert_eq!(store.put("name", Bytes::new(), false).await.unwrap(), is_written);
-        }
-    }
-
-    #[tokio::test]
-    async fn a_write_tells_that_it_was_repeated() {
-        use reqwest::StatusCode;
-        let is_first = Arc::new(std::sync::atomic::AtomicBool::new(true));
-        let routes = axum::Router::new().fallback(move || async move {
-            let fails = is_first.swap(false, std::sync::atomic::Ordering::SeqCst);
-            (if fails { StatusCode::GATEWAY_TIMEOUT } else { StatusCode::OK }, [("etag", "1")])
-        });
-        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let store = store_at(&format!("http://{}", listener.local_addr().unwrap()));
-        larkspur_runtime::tasks::errand(async move { axum::serve(listener, routes).await });
-        for is_first_try in [false, true] {
-            assert_eq!(store.replace("name", Bytes::new()).await.unwrap(), is_first_try);
         }
     }
 

@@ -60,12 +60,6 @@ pub trait Store: Send + Sync {
     /// `may_replace` it. Either way the object is then durable.
     async fn put(&self, name: &str, content: Bytes, may_replace: bool) -> Result<bool, Failure>;
 
-    /// Writes an object in place of any other, and tells whether the first try did. One that has
-    /// failed may still take effect, and so undo a later write.
-    async fn replace(&self, name: &str, content: Bytes) -> Result<bool, Failure> {
-        self.put(name, content, true).await
-    }
-
     /// The names of all objects in and below `folder`, in any order.
     fn list(&self, folder: &str) -> BoxStream<'static, Result<String, Failure>>;
 

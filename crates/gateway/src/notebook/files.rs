@@ -1,10 +1,10 @@
 //! The files behind a notebook.
 
 use std::fs::{self, File};
-use std::io::{self, ErrorKind, Write};
+use std::io::{self, ErrorKind, Read, Seek, SeekFrom, Write};
+use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::time::UNIX_EPOCH;
 
 /// The end of the name of a file that is not yet whole.
 pub(crate) const DRAFT: &str = ".new";
@@ -19,6 +19,10 @@ pub(crate) trait Files: Send + Sync {
     }
     /// The bytes of a file, which are none if there is none.
     fn load(&self, name: &str) -> io::Result<Vec<u8>>;
+    /// The bytes of a file in `range`, as far as it has them.
+    fn load_range(&self, name: &str, range: Range<usize>) -> io::Result<Vec<u8>> {
+        Ok(self.load(name)?.into_iter().take(range.end).skip(range.start).collect())
+    }
     /// Replaces all of a file with `bytes`, or none of it.
     fn store(&self, name: &str, bytes: &[u8]) -> io::Result<()>;
     fn append(&self, name: &str, text: &str) -> io::Result<()>;
@@ -26,16 +30,6 @@ pub(crate) trait Files: Send + Sync {
         self.store(name, text.as_bytes())
     }
     fn remove(&self, name: &str) -> io::Result<()>;
-    /// A word that tells a file from any copy of it, or from an earlier file of its name.
-    fn birth(&self, _name: &str) -> io::Result<String> {
-        Ok(String::new())
-    }
-    /// Replaces a file with a new one, which has a line with its own birth, and then `text`.
-    fn stamp(&self, name: &str, text: &str) -> io::Result<()> {
-        self.replace(name, &format!("{}\n{text}", self.birth(name)?))
-    }
-    /// Makes the names in `folder` durable. A run that was killed may have left some that are not.
-    fn sync(&self, folder: &str) -> io::Result<()>;
     /// Whether a call can block its thread.
     fn may_block(&self) -> bool {
         true
@@ -114,6 +108,14 @@ impl Files for Folder {
         or_nothing(fs::read(self.0.join(name)))
     }
 
+    fn load_range(&self, name: &str, range: Range<usize>) -> io::Result<Vec<u8>> {
+        or_nothing(File::open(self.0.join(name)).and_then(|mut file| {
+            let mut bytes = Vec::with_capacity(range.len());
+            file.seek(SeekFrom::Start(range.start as u64))?;
+            file.take(range.len() as u64).read_to_end(&mut bytes).map(|_| bytes)
+        }))
+    }
+
     fn append(&self, name: &str, text: &str) -> io::Result<()> {
         let path = self.writable(name)?;
         fs::create_dir_all(path.parent().unwrap_or(&self.0))?;
@@ -127,31 +129,12 @@ impl Files for Folder {
         self.write_anew(name, |file| file.write_all(bytes))
     }
 
-    fn birth(&self, name: &str) -> io::Result<String> {
-        Ok(birth_of(&fs::metadata(self.0.join(name))?))
-    }
-
-    fn stamp(&self, name: &str, text: &str) -> io::Result<()> {
-        self.write_anew(name, |file| write!(file, "{}\n{text}", birth_of(&file.metadata()?)))
-    }
-
     fn remove(&self, name: &str) -> io::Result<()> {
         let path = self.writable(name)?;
         or_nothing(fs::remove_file(&path))?;
         // An earlier try may have removed the file, and failed to sync.
         or_nothing(self.sync_above(&path))
     }
-
-    fn sync(&self, folder: &str) -> io::Result<()> {
-        or_nothing(self.sync_above(&self.0.join(folder).join("any")))
-    }
-}
-
-/// The time at which a file was made, which no copy keeps and no change of owner alters. Where the
-/// file system has no such time, it is the inode's number.
-fn birth_of(file: &fs::Metadata) -> String {
-    let made = file.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
-    made.map_or(file.ino().into(), |time| time.as_nanos()).to_string()
 }
 
 fn or_nothing<T: Default>(outcome: io::Result<T>) -> io::Result<T> {

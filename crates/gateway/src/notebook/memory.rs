@@ -2,57 +2,28 @@
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
-use std::sync::{Arc, Barrier};
 
 use parking_lot::Mutex;
 
-use super::{Files, STAMP};
+use super::Files;
 
 /// Files in memory, whose reads and writes can be made to fail.
 #[derive(Default)]
 pub(crate) struct Memory {
     files: Mutex<BTreeMap<String, Vec<u8>>>,
-    restores: Mutex<u64>,
-    /// Whether the stamp has been replaced since the last copy.
-    is_restamped: Mutex<bool>,
     is_unlistable: Mutex<bool>,
     unreadable: Mutex<Option<&'static str>>,
     unwritable: Mutex<Option<&'static str>>,
-    gate: Mutex<Option<(usize, Arc<Barrier>)>>,
 }
 
-/// A way in which files go back to a copy.
-pub(crate) type WayBack = fn(&Memory, BTreeMap<String, Vec<u8>>);
-
 impl Memory {
-    /// The way back that a gateway can notice, and the one that it cannot.
-    pub const WAYS_BACK: [WayBack; 2] = [Self::restore, Self::roll_back];
-
     pub fn copy(&self) -> BTreeMap<String, Vec<u8>> {
-        *self.is_restamped.lock() = false;
         self.files.lock().clone()
     }
 
-    /// Copies files back, as from a backup.
-    pub fn restore(&self, copy: BTreeMap<String, Vec<u8>>) {
-        *self.restores.lock() += 1;
-        self.roll_back(copy);
-    }
-
-    /// Writes the last copy into the files that are there, so that the stamp keeps its birth.
-    pub fn overwrite(&self, copy: BTreeMap<String, Vec<u8>>) {
-        *self.restores.lock() += u64::from(*self.is_restamped.lock());
-        self.files.lock().extend(copy);
-    }
-
-    /// Has the very same files be as they were, as a snapshot of their volume does.
+    /// Has the files be as they were in `copy`, as after a restore.
     pub fn roll_back(&self, copy: BTreeMap<String, Vec<u8>>) {
         *self.files.lock() = copy;
-    }
-
-    /// Has a store of so many `bytes` wait twice at the barrier, on a thread of its own.
-    pub fn hold_up_store_of(&self, bytes: usize) -> Arc<Barrier> {
-        self.gate.lock().insert((bytes, Arc::new(Barrier::new(2)))).1.clone()
     }
 
     pub fn set_unlistable(&self, is_unlistable: bool) {
@@ -99,12 +70,6 @@ impl Files for Memory {
 
     fn store(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
         check(&self.unwritable, name)?;
-        let gate = self.gate.lock().clone();
-        if let Some((_, gate)) = gate.filter(|(length, _)| *length == bytes.len()) {
-            gate.wait();
-            gate.wait();
-        }
-        *self.is_restamped.lock() |= name == STAMP;
         self.files.lock().insert(name.into(), bytes.into());
         Ok(())
     }
@@ -115,15 +80,7 @@ impl Files for Memory {
         Ok(())
     }
 
-    fn birth(&self, _: &str) -> io::Result<String> {
-        Ok(self.restores.lock().to_string())
-    }
-
-    fn sync(&self, _: &str) -> io::Result<()> {
-        Ok(())
-    }
-
     fn may_block(&self) -> bool {
-        self.gate.lock().is_some()
+        false
     }
 }

@@ -21,8 +21,8 @@
 //! | `blobs/SLOT/evidence`, `blobs/SLOT/N` | the `Evidence`, and the bytes of segment N | `blob` |
 //! | `blobs/SLOT/column-N` | one column, whose segment no source can give whole | `blob` |
 //! | `payloads/XX/KECCAK` | the number of a slot from which that payload was archived | `blob` |
-//! | `puts/…` | how durable puts have ended, as `outcomes` describes | `archive/sweep` |
-//! | `queues/KEY/…` | the durable puts that have not ended, as `queues` describes | `durable/mirror` |
+//! | `log/KEY/…`, `spool/…` | the log of puts, and the payloads of durable ones that have not ended | `puts/log`, `puts/upkeep` |
+//! | `puts/ended/…` | the records of puts that were abandoned, or that ended under an earlier version | `archive/sweep` |
 //! | `settlement/…` | what proves payloads to Ethereum, as `larkspur-signers` describes | `archive/sweep` |
 //! | `inventory/puts/…`, `inventory/settlement/…` | nothing: that object has been there | `archive/sweep` |
 //! | `everything` | the slots of which it has yet to be seen whether they were copied | `keeper/custody` |
@@ -43,9 +43,8 @@ mod description;
 mod facts;
 mod health;
 mod objects;
-pub(crate) mod outcomes;
 mod probes;
-pub(crate) mod queues;
+mod puts;
 mod receipt;
 mod sweep;
 

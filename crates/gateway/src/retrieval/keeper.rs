@@ -25,6 +25,7 @@ use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use self::backlog::Backlog;
+pub(crate) use self::puts::SlotRecord;
 use self::recovery::Recovery;
 use super::archive::Receipt;
 use super::blob::Blob;

@@ -13,9 +13,9 @@ mod notes;
 mod put_backups;
 mod put_charges;
 mod put_lines;
-mod put_mirror;
-mod put_old_repeats;
+mod put_log;
 mod put_repeats;
+mod put_upgrades;
 mod puts;
 mod readiness;
 mod sources;
@@ -265,8 +265,6 @@ struct Shelf {
     listing_time: Mutex<Duration>,
     /// The length of the longest object that there is room for, if it is nearly full.
     room: Mutex<Option<usize>>,
-    /// Whether it says that each write has taken more than one try.
-    repeats_writes: Mutex<bool>,
     /// The `data_dir` of the gateways on this store. By default each starts with an empty one.
     notebook: Notebook,
     /// The sources of the next gateway that starts on this store.
@@ -295,7 +293,6 @@ impl Shelf {
             marked,
             listing_time,
             room: Mutex::default(),
-            repeats_writes: Mutex::default(),
             notebook,
             sources: Mutex::default(),
         })
@@ -334,10 +331,6 @@ impl Store for Shelf {
         let is_written = self.disk.put(name, content, may_replace).await?;
         self.unreadable.lock().unwrap().retain(|it| !is_written || it != name);
         Ok(is_written)
-    }
-
-    async fn replace(&self, name: &str, content: Bytes) -> Result<bool, Failure> {
-        self.put(name, content, true).await.map(|_| !*self.repeats_writes.lock().unwrap())
     }
 
     fn list(&self, folder: &str) -> BoxStream<'static, Result<String, Failure>> {

@@ -93,7 +93,7 @@ async fn gateway(chain: &Arc<Chain>, network: Network, number: u8) -> Gateway {
 
 struct Bench {
     chain: Arc<Chain>,
-    gateways: Vec<Gateway>,
+    gateways: Vec<Arc<Gateway>>,
     outcomes: Mutex<Vec<Outcome>>,
 }
 
@@ -184,12 +184,14 @@ async fn run_late<const N: usize>(
     assert_eq!(network.side.capacity_bytes(), BLOB);
     let chain = Chain::of(network, None);
     let gateways = (0..gateways).map(|number| gateway(&chain, network, number));
-    let gateways = futures_util::future::join_all(gateways).await;
+    let gateways =
+        futures_util::future::join_all(gateways).await.into_iter().map(Arc::new).collect();
     let bench = Arc::new(Bench { chain, gateways, outcomes: vec![Outcome::default(); N].into() });
     // Dropping the set ends these tasks.
     let mut tasks = JoinSet::new();
     for gateway in &bench.gateways {
         tasks.spawn(gateway.keeper.clone().run());
+        tasks.spawn(gateway.clone().run_puts());
     }
     for (number, load) in loads.into_iter().enumerate() {
         tasks.spawn(bench.clone().send(number, load));

@@ -19,8 +19,14 @@ use serde_json::{Value, json};
 use super::limits::{CommitmentInPath, Limits, admit_get};
 use super::payloads::{NamespaceInQuery, Upload, namespace_in};
 
+const ABANDONED: &str = "this gateway has stopped offering it; an offer that stands may still \
+                         publish it, and a restore can undo this";
+
 pub(super) fn routes() -> Router<Arc<Gateway>> {
-    Router::new().route("/v1/puts", post(put)).route("/v1/puts/{id}", get(status))
+    Router::new()
+        .route("/v1/puts", post(put))
+        .route("/v1/puts/{id}", get(status).delete(abandon))
+        .route("/v1/puts/{id}/retry", post(retry))
 }
 
 async fn put(
@@ -41,8 +47,8 @@ async fn put(
     let payload = upload.check(&client, bytes).await?;
     let (id, bytes) = (payload.id(), payload.bytes.len());
     let _call = limits.puts.try_claim(client.party, 1).ok_or(PutRefusal::Overloaded)?;
-    let status =
-        caller.connection.kept_open(Box::pin(gateway.put_durably(&client, payload))).await?;
+    let put = Box::pin(gateway.put_durably_after(&client, payload, upload.after));
+    let status = caller.connection.kept_open(put).await?;
     limits.count_bytes(&client, "put", bytes);
     let is_published = matches!(status, PutStatus::Published(_));
     let code = if is_published { StatusCode::OK } else { StatusCode::ACCEPTED };
@@ -58,28 +64,64 @@ async fn status(
     path: CommitmentInPath,
     query: NamespaceInQuery,
 ) -> Result<Json<Value>, Problem> {
+    let (id, _call) = (id_in(path, query)?, admit_get(&gateway, &limits, client.party)?);
+    known_status(id, Box::pin(gateway.status(id)).await?)
+}
+
+async fn abandon(
+    State(gateway): State<Arc<Gateway>>,
+    Extension(limits): Extension<Arc<Limits>>,
+    Extension(client): Extension<Client>,
+    path: CommitmentInPath,
+    query: NamespaceInQuery,
+) -> Result<Json<Value>, Problem> {
+    let (id, _call) = (id_in(path, query)?, admit_get(&gateway, &limits, client.party)?);
+    known_status(id, Box::pin(gateway.abandon(&client, id)).await?)
+}
+
+async fn retry(
+    State(gateway): State<Arc<Gateway>>,
+    Extension(limits): Extension<Arc<Limits>>,
+    Extension(client): Extension<Client>,
+    path: CommitmentInPath,
+    query: NamespaceInQuery,
+) -> Result<Json<Value>, Problem> {
+    let (id, _call) = (id_in(path, query)?, admit_get(&gateway, &limits, client.party)?);
+    known_status(id, Box::pin(gateway.retry(&client, id)).await?)
+}
+
+fn id_in(path: CommitmentInPath, query: NamespaceInQuery) -> Result<PutId, Problem> {
     let Ok(Commitment::Keccak(digest)) = path.map_err(Problem::bad_request)?.parse() else {
         return Err(Problem::bad_request(
             "a put's ID is 0x00 and the 64 hex digits of its Keccak-256",
         ));
     };
-    let id = PutId { digest, namespace: namespace_in(query)? };
-    let _call = admit_get(&gateway, &limits, client.party)?;
+    Ok(PutId { digest, namespace: namespace_in(query)? })
+}
+
+fn known_status(id: PutId, status: Option<PutStatus>) -> Result<Json<Value>, Problem> {
     let unknown =
         || Problem::new(StatusCode::NOT_FOUND, "this gateway knows of no such durable put");
-    Ok(status_json(id, gateway.status(id).await?.ok_or_else(unknown)?))
+    Ok(status_json(id, status.ok_or_else(unknown)?))
 }
 
 fn status_json(id: PutId, status: PutStatus) -> Json<Value> {
-    let (status, field, value) = match status {
-        PutStatus::Queued { expected_slot } => {
-            ("queued", "expected_slot", json!(expected_slot.map(Decimal)))
-        }
+    let mut answer = match status {
+        PutStatus::Queued { expected_slot, since, cause } => json!({
+            "status": "queued",
+            "expected_slot": expected_slot.map(Decimal),
+            "since_unix_s": Decimal(since.0 / 1_000_000),
+            "cause": cause,
+        }),
         PutStatus::Published(place) => {
-            ("published", "commitment", json!(Commitment::Generic(place, id.digest).to_string()))
+            let commitment = Commitment::Generic(place, id.digest).to_string();
+            json!({"status": "published", "commitment": commitment})
         }
-        PutStatus::Failed(cause) => ("failed", "cause", json!(cause)),
+        PutStatus::Unknown(cause) => json!({"status": "unknown", "cause": cause}),
+        PutStatus::Abandoned => json!({"status": "abandoned", "cause": ABANDONED}),
+        PutStatus::Failed(cause) => json!({"status": "failed", "cause": cause}),
     };
-    let keccak = Commitment::Keccak(id.digest).to_string();
-    Json(json!({"id": keccak, "namespace": id.namespace, "status": status, field: value}))
+    answer["id"] = json!(Commitment::Keccak(id.digest).to_string());
+    answer["namespace"] = json!(id.namespace);
+    Json(answer)
 }

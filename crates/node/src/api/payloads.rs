@@ -17,12 +17,13 @@ use super::limits::{Limits, OP_NODE_INPUT_BYTES_MAX};
 #[derive(Deserialize)]
 pub(super) struct PutOptions {
     namespace: Option<String>,
+    after: Option<u64>,
 }
 
 pub(super) type NamespaceInQuery = Result<Query<PutOptions>, QueryRejection>;
 
 pub(super) fn namespace_in(query: NamespaceInQuery) -> Result<Option<Namespace>, Problem> {
-    let Query(PutOptions { namespace }) = query.map_err(Problem::bad_request)?;
+    let Query(PutOptions { namespace, .. }) = query.map_err(Problem::bad_request)?;
     namespace.map(Namespace::try_from).transpose().map_err(Problem::bad_request)
 }
 
@@ -33,6 +34,8 @@ pub(super) struct Upload<'a> {
     namespace: Option<Namespace>,
     /// The digest in the client's own commitment.
     claimed: Option<Digest>,
+    /// Only a copy in a later slot than this counts for its put.
+    pub after: Option<u64>,
     /// The least that it will hold.
     pub declared_bytes: usize,
 }
@@ -45,6 +48,7 @@ impl<'a> Upload<'a> {
         claimed: Option<Digest>,
         body: &Body,
     ) -> Result<Self, Problem> {
+        let after = query.as_ref().ok().and_then(|options| options.after);
         let (namespace, declared_bytes) =
             (namespace_in(query)?, limits.uploads.declared_bytes(body)?);
         let upload = Self {
@@ -52,6 +56,7 @@ impl<'a> Upload<'a> {
             bytes_max: gateway.payload_bytes_max(),
             namespace,
             claimed,
+            after,
             declared_bytes,
         };
         upload.check_length(declared_bytes).map(|()| upload)

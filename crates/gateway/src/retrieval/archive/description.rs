@@ -59,7 +59,7 @@ impl Archive {
     }
 
     /// A number that no gateway has drawn before.
-    pub(in crate::retrieval) fn draw(&self) -> u64 {
+    pub(crate) fn draw(&self) -> u64 {
         self.next_draw.fetch_add(1, Ordering::Relaxed)
     }
 

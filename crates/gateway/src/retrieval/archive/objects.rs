@@ -126,16 +126,6 @@ impl Archive {
         .await
     }
 
-    /// Writes an object, and tells whether that took one try. Otherwise the write may yet happen again.
-    pub(super) async fn replace(&self, name: &str, content: &[u8]) -> Result<bool> {
-        self.send(
-            name,
-            content,
-            |store, path, object| async move { store.replace(&path, object).await },
-        )
-        .await
-    }
-
     /// Has the store `write` an object, with its checksum, at its path.
     async fn send<F>(
         &self,

@@ -1,4 +1,4 @@
-//! Checking the objects that belong to no slot's blob: those of settlement, and durable puts' outcomes.
+//! Checking the objects that belong to no slot's blob: those of settlement, and the filed records of puts.
 //!
 //! Their content is others' to repair. This finds those that are damaged, or that are gone though
 //! `inventory/` has their name, and counts each until it is sound again or has been given up.
@@ -32,8 +32,8 @@ impl Archive {
         };
         tokio::join!(
             recheck,
-            self.sweep_folder("puts"),
-            self.sweep_folder("inventory/puts"),
+            self.sweep_folder("puts/ended"),
+            self.sweep_folder("inventory/puts/ended"),
             self.sweep_folder("settlement"),
             self.sweep_folder("inventory/settlement"),
         );
@@ -45,10 +45,7 @@ impl Archive {
             sleep(self.network.timing.slot()).await;
             let mut names = pin!(self.list(folder, |name| Some(format!("{home}/{name}"))));
             while let Some(Ok(name)) = names.next().await {
-                // That one matters for two slots, and its gateway assumes the worst without it.
-                if !name.starts_with("puts/offered/") {
-                    self.check(&name).await;
-                }
+                self.check(&name).await;
             }
         }
     }
@@ -61,9 +58,7 @@ impl Archive {
             Err(_) => None,
         };
         match self.insist(|| self.read(name)).await {
-            Ok(content) => {
-                _ = tokio::join!(self.take_stock(name), self.keep_receipt_of(name, &content))
-            }
+            Ok(_) => _ = self.take_stock(name).await,
             Err(ArchiveError::Unreachable) => {}
             Err(error @ ArchiveError::Missing) => match is_noted().await {
                 Some(true) => self.note_damaged(name, error),

@@ -14,43 +14,64 @@ use tokio::time::{Instant, timeout};
 use super::Keeper;
 use crate::retrieval::archive::{ArchiveError, Receipt};
 use crate::retrieval::custodians::ReadClass;
+use crate::retrieval::record::Record;
 
-impl Keeper {
-    /// Waits for the ledger to settle `slot`, and tells whether that record lists `id`.
-    pub(crate) async fn comes_to_list(&self, id: PutId, slot: u64) -> bool {
-        self.settled(slot).await.place_of_put(id).is_some()
+/// The ledger's record of one slot, as puts see it.
+#[derive(Clone, Debug)]
+pub(crate) struct SlotRecord(Arc<Record>);
+
+impl SlotRecord {
+    pub fn slot(&self) -> u64 {
+        self.0.slot()
     }
 
-    /// The first slot whose table lists `id`, among those that started within `age` of the latest and
-    /// are not `refuted`.
+    /// The first number that it settles. The chain skipped those before its slot.
+    pub fn first_slot(&self) -> u64 {
+        *self.0.settles.start()
+    }
+
+    pub fn start(&self) -> Time {
+        self.0.start
+    }
+
+    /// Where its blob lists `id`.
+    pub fn place_of(&self, id: PutId) -> Option<Place> {
+        self.0.place_of_put(id)
+    }
+
+    /// Whether it is the very same record as `other`.
+    pub fn is(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+}
+
+impl Keeper {
+    /// The records of the last hour, oldest first.
+    pub(crate) fn recent_records(&self) -> Vec<SlotRecord> {
+        self.ledger.catalogue.borrow().recent.values().cloned().map(SlotRecord).collect()
+    }
+
+    /// The record that settles `slot`, however old, if the ledger has a sound one.
+    pub(crate) async fn record_of(&self, slot: u64) -> Result<Option<SlotRecord>, ArchiveError> {
+        let recent = self.ledger.catalogue.borrow().settling(slot..=slot).cloned();
+        Ok(match recent {
+            Some(record) => Some(SlotRecord(record)),
+            None => self.ledger.archived(slot, true).await?.map(Arc::new).map(SlotRecord),
+        })
+    }
+
+    /// The first slot from `first_slot` on whose table lists `id`, and its start, among those that
+    /// started within `age` of the latest.
     pub(crate) fn recent_listing(
         &self,
         id: PutId,
         age: Duration,
-        refuted: &BTreeSet<u64>,
-    ) -> Option<u64> {
-        self.listing_among(id, age, |slot| !refuted.contains(&slot))
-    }
-
-    /// The same among the slots that `count`.
-    pub(crate) fn listing_among(
-        &self,
-        id: PutId,
-        age: Duration,
-        count: impl Fn(u64) -> bool,
-    ) -> Option<u64> {
+        first_slot: u64,
+    ) -> Option<(u64, Time)> {
         self.find_recent(age, |record| {
-            Some(record.place_of_put(id)?.slot).filter(|slot| count(*slot))
+            record.place_of_put(id).filter(|place| place.slot >= first_slot)?;
+            Some((record.slot(), record.start))
         })
-    }
-
-    /// The last slot that is known to be too old for [`Self::recent_listing`] with this `age`.
-    pub(crate) fn last_older_than(&self, age: Duration) -> Option<u64> {
-        let old = self.head().and_then(|(_, latest, _)| {
-            let recent = &self.ledger.catalogue.borrow().recent;
-            Some(recent.values().rfind(|record| latest.since(record.start) >= age)?.slot())
-        });
-        old.max(self.ledger.expired())
     }
 
     /// The first and last slot of each run up to `last` that [`Self::recent_listing`] cannot search.
@@ -104,14 +125,8 @@ impl Keeper {
     }
 
     /// Whether the custody of `slot` is over, so that no put can be confirmed from it.
-    pub(crate) fn has_expired(&self, slot: u64) -> bool {
+    pub(super) fn has_expired(&self, slot: u64) -> bool {
         Some(slot) <= self.ledger.expired()
-    }
-
-    /// The slot from which the archive has the payload with `digest`.
-    pub(crate) async fn archived_slot(&self, digest: Digest) -> Result<Option<u64>, ArchiveError> {
-        let archive = &self.ledger.archive;
-        archive.if_there(|| archive.slot_of(digest)).await
     }
 
     /// The slot from which a put of `digest` was confirmed. An object that is damaged or unreadable
@@ -133,6 +148,85 @@ impl Keeper {
         let Some(slot) = slot.filter(|slot| !self.has_expired(*slot)) else { return Ok(None) };
         let record = archive.insist(|| archive.record(slot)).await?;
         Ok(record.place_of_put(id).map(|_| (slot, record.start)))
+    }
+
+    /// Whether a put can still be [confirmed](Self::confirm) from `slot`.
+    pub(crate) fn is_in_custody(&self, slot: u64) -> bool {
+        let first = self.ledger.catalogue.borrow().recent.keys().next().copied();
+        first.is_some_and(|first| first <= slot) && !self.is_past_confirming(slot)
+    }
+
+    /// Whether a put of `digest` was confirmed from `slot`, by its receipt in the archive or in the notes.
+    pub(crate) async fn was_confirmed(
+        &self,
+        slot: u64,
+        digest: Digest,
+    ) -> Result<bool, ArchiveError> {
+        let receipt = Receipt::Payload(digest);
+        Ok(self.ledger.archive.has_receipt(slot, receipt).await?
+            || self.receipts.of(slot).await.contains(&receipt))
+    }
+
+    /// The latest copy of `id` from which a gateway on this archive has confirmed a put, and the start
+    /// of its slot. A slot that has lost its record is an error, since it may be that one.
+    pub(crate) async fn confirmed_copy(
+        &self,
+        id: PutId,
+    ) -> Result<Option<(Place, Time)>, ArchiveError> {
+        let copy_in = async |slot: u64| {
+            if !self.was_confirmed(slot, id.digest).await? {
+                return Ok(None);
+            }
+            let record = self.record_of(slot).await?.ok_or(ArchiveError::Missing)?;
+            Ok::<_, ArchiveError>(record.place_of(id).map(|place| (place, record.start())))
+        };
+        let pointer = self.confirmed_slot(id.digest).await?;
+        let recent =
+            self.recent_records().into_iter().filter(|record| record.place_of(id).is_some());
+        let slots = BTreeSet::from_iter(recent.map(|record| record.slot()).chain(pointer));
+        for slot in slots.into_iter().rev() {
+            if let Some(copy) = copy_in(slot).await? {
+                return Ok(Some(copy));
+            }
+        }
+        // The pointer leads to a put of the same bytes into another namespace, if to any.
+        if pointer.is_some() {
+            for slot in self.ledger.archive.earlier_slots_of(id.digest).await?.into_iter().rev() {
+                if let Some(copy) = copy_in(slot).await? {
+                    return Ok(Some(copy));
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    /// Has the archive owe the payload with `digest` in an old `slot`, whose bytes the caller has just got and checked.
+    pub(crate) async fn adopt(&self, slot: u64, digest: Digest) -> Result<(), ArchiveError> {
+        let archive = &self.ledger.archive;
+        archive.keep_earlier_slot(digest, slot).await?;
+        archive.put_slot_of(digest, slot).await?;
+        archive.return_receipt(slot, Receipt::Payload(digest)).await
+    }
+
+    /// Writes the receipt of a put that was confirmed at `place` again, if the archive has lost it.
+    pub(crate) async fn keep_receipt(
+        &self,
+        place: &Place,
+        digest: Digest,
+    ) -> Result<(), ArchiveError> {
+        let (archive, slot, receipt) = (&self.ledger.archive, place.slot, Receipt::Payload(digest));
+        // One that has been reported, and is gone, has been given up.
+        if archive.has_receipt(slot, receipt).await?
+            || archive.reported(slot).await?.contains(&receipt)
+        {
+            return Ok(());
+        }
+        // The put may rest on a false record that has been removed. Its receipt would put the true one in doubt.
+        let listing = self.record_of(slot).await?.and_then(|record| record.0.blob.clone());
+        if listing.is_some_and(|listing| listing.header == place.header) {
+            archive.return_receipt(slot, receipt).await?;
+        }
+        Ok(())
     }
 
     /// Tells for each of `slots` whether a put was confirmed in it, which is `known` of some. Each
@@ -160,12 +254,7 @@ impl Keeper {
 
     /// Whether the ledger shows that the chain did not accept the blob of `place`. A lost record shows nothing.
     pub(crate) async fn refutes(&self, place: &Place) -> Result<bool, ArchiveError> {
-        let recent = self.ledger.catalogue.borrow().settling(place.slot..=place.slot).cloned();
-        let record = match recent {
-            Some(record) => Some(record),
-            None => self.ledger.archived(place.slot, true).await?.map(Arc::new),
-        };
-        Ok(record.is_some_and(|record| {
+        Ok(self.record_of(place.slot).await?.is_some_and(|SlotRecord(record)| {
             record.blob.as_ref().is_none_or(|blob| blob.header != place.header)
         }))
     }

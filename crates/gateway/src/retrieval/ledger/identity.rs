@@ -139,16 +139,6 @@ impl Ledger {
         }
     }
 
-    /// The identity of the archive, if the last check has found it to be this gateway's own, and that
-    /// is noted durably.
-    pub(crate) async fn own_identity(&self) -> Option<u64> {
-        let known = {
-            let state = self.identity.state.lock().await;
-            state.latest?.1.ok().and(state.known)?
-        };
-        self.notebook.changes_to(NOTE.into()).saved().await.ok().map(|()| known.identity)
-    }
-
     /// The origin that this gateway has last seen its archive to have, in any run.
     pub(in crate::retrieval) async fn noted_origin(&self) -> Option<u64> {
         self.identity.state.lock().await.known?.origin

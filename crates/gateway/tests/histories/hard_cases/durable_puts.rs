@@ -1,17 +1,13 @@
 //! Puts that outlive their gateway's process, and the offers that other puts leave behind.
 
 use std::collections::BTreeMap;
-use std::io;
-use std::sync::{OnceLock, Weak};
 
-use futures_util::FutureExt;
 use larkspur_rollup::namespace::Namespace;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
 use super::*;
 use crate::PutStatus;
-use crate::notebook::Files;
 
 const ROLLUPS: u8 = 3;
 
@@ -107,7 +103,7 @@ async fn storm(seed: u64) -> usize {
         assert_eq!(stream.len(), reported.len(), "seed {seed}: a payload is there twice");
         assert!(stream == reported, "seed {seed}: the stream is out of order");
     }
-    assert_eq!(shelf.files_in("puts").await, [""; 0]);
+    assert_eq!(shelf.files_in("spool").await, [""; 0]);
     acknowledged.values().map(Vec::len).sum()
 }
 
@@ -123,14 +119,13 @@ async fn durable_puts_are_published_once_and_in_order_under_kills_of_gateways_an
 
 #[tokio::test(start_paused = true)]
 async fn a_durable_put_behind_one_that_is_being_decided_loses_no_slot() {
-    cov_mark::check!(put_waits_for_its_line);
     let (world, second) = (World::new().await, Payload::new("second".into()));
     let running =
         world.start(&Shelf::with_data_dir(), Setup { decisions_late: 5 * SECOND, ..USUAL });
     running.queue(&batch()).await;
     world.next_decision().await;
     let answer = running.gateway.put_durably(&client(0), second.clone()).await;
-    assert_eq!(answer, Ok(PutStatus::Queued { expected_slot: Some(1) }));
+    assert!(matches!(answer, Ok(PutStatus::Queued { expected_slot: Some(1), .. })), "{answer:?}");
     sleep(2 * SLOT).await;
     assert!(
         matches!(running.status(&second).await, Some(PutStatus::Published(place)) if place.slot == 1)
@@ -150,24 +145,7 @@ async fn a_repeat_of_either_kind_of_put_gives_the_same_place_at_once_even_after_
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_durable_put_that_no_blob_takes_fails_with_its_cause_and_can_be_put_again() {
-    let (world, shelf) = (unsteady_world(0, 0.0).await, Shelf::with_data_dir());
-    let running = world.start(&shelf, USUAL);
-    running.queue(&batch()).await;
-    sleep(10 * USUAL.patience).await;
-    assert!(matches!(running.status(&batch()).await, Some(PutStatus::Queued { .. })));
-    sleep(4 * SLOT).await;
-    drop(running);
-    let running = world.start(&shelf, USUAL);
-    assert_eq!(
-        running.status(&batch()).await,
-        Some(PutStatus::Failed(PutRefusal::Late.to_string()))
-    );
-    running.queue(&batch()).await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_durable_put_whose_time_is_up_is_not_failed_while_a_blob_may_have_it() {
+async fn a_durable_put_waits_for_a_very_late_decision() {
     let world = World::new().await;
     let running =
         world.start(&Shelf::with_data_dir(), Setup { decisions_late: 75 * SLOT, ..USUAL });
@@ -175,25 +153,6 @@ async fn a_durable_put_whose_time_is_up_is_not_failed_while_a_blob_may_have_it()
     sleep(77 * SLOT).await;
     assert!(matches!(running.status(&batch()).await, Some(PutStatus::Published(_))));
     assert_eq!(world.chain.truth().published[&batch().digest], 1);
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_damaged_file_fails_its_durable_put_and_holds_up_no_other() {
-    let (world, shelf, second) =
-        (World::new().await, Shelf::with_data_dir(), Payload::new("second".into()));
-    let untold = world.start_untold(&shelf, USUAL);
-    untold.queue(&batch()).await;
-    let file = format!("puts/{}", shelf.files_in("puts").await[0]);
-    untold.queue(&second).await;
-    drop(untold);
-    shelf.notebook.work(move |files| files.append(&file, "rot")).await.unwrap();
-    shelf.remove_all("queues/");
-    let running = world.start(&shelf, USUAL);
-    sleep(2 * SLOT).await;
-    assert!(
-        matches!(running.status(&batch()).await, Some(PutStatus::Failed(cause)) if cause.contains("damaged"))
-    );
-    assert_eq!(Vec::from_iter(world.chain.truth().published.keys().copied()), [second.digest]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -212,16 +171,7 @@ async fn a_restarted_gateway_neither_denies_nor_publishes_twice_what_it_had_offe
         assert!(running.gateway.may_yet_publish(batch().digest));
         sleep(SECOND).await;
         assert!(running.gateway.may_yet_publish(batch().digest));
-        let trails = &running.gateway.trails;
-        assert!(trails.lapses(batch().digest).is_some() && trails.lapses(NEVER_PUT).is_none());
-        assert_eq!(running.gateway.unknown_offers_lapse(), None);
         assert_eq!(running.put(&batch()).await.slot, 0);
-        // `data_dir` may be a copy, so slots 0 and 1 may have any payload. The doubt ends with slot 2's decision.
-        for _ in 0..3 * SLOT.as_secs() * 10 {
-            let is_open = running.gateway.ledger.latest_decided() < Some(2);
-            assert_eq!(running.gateway.may_yet_publish(NEVER_PUT), is_open);
-            sleep(SECOND / 10).await;
-        }
         assert!(!running.gateway.may_yet_publish(NEVER_PUT));
         // With no offer standing, a restart leaves no doubt for longer than it takes to hear the chain.
         drop(running);
@@ -233,86 +183,17 @@ async fn a_restarted_gateway_neither_denies_nor_publishes_twice_what_it_had_offe
 }
 
 #[tokio::test(start_paused = true)]
-async fn the_notes_of_offers_that_have_been_confirmed_do_not_pile_up() {
-    let (world, shelf) = (World::new().await, Shelf::with_data_dir());
-    let running = world.start(&shelf, USUAL);
-    for number in 0..10 {
-        running.put(&Payload::new(vec![number].into())).await;
-    }
-    assert_eq!(shelf.files_in("offers").await.len(), 1);
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_file_that_outlasts_its_outcome_is_not_published_again_after_a_long_stop() {
-    let (world, shelf) = (World::new().await, Shelf::with_data_dir());
-    let running = world.start(&shelf, USUAL);
-    running.queue(&batch()).await;
-    let file = format!("puts/{}", shelf.files_in("puts").await[0]);
-    sleep(SLOT).await;
-    drop(running);
-    shelf.notebook.work(move |files| files.store(&file, &batch().bytes)).await.unwrap();
-    sleep(Duration::from_mins(35)).await;
-    let _running = world.start(&shelf, USUAL);
-    sleep(5 * SLOT).await;
-    assert_eq!(shelf.files_in("puts").await, [""; 0]);
-    assert_eq!(world.chain.truth().published[&batch().digest], 1);
-}
-
-/// A `data_dir` that asks for the status of [`batch`] while that put's file is being removed.
-#[derive(Default)]
-struct AsksAtRemoval {
-    files: Memory,
-    gateway: OnceLock<Weak<Gateway>>,
-    status: OnceLock<Option<PutStatus>>,
-}
-
-impl Files for AsksAtRemoval {
-    fn list(&self, folder: &str) -> io::Result<Vec<String>> {
-        self.files.list(folder)
-    }
-
-    fn load(&self, name: &str) -> io::Result<Vec<u8>> {
-        self.files.load(name)
-    }
-
-    fn store(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
-        self.files.store(name, bytes)
-    }
-
-    fn append(&self, name: &str, text: &str) -> io::Result<()> {
-        self.files.append(name, text)
-    }
-
-    fn remove(&self, name: &str) -> io::Result<()> {
-        if name.starts_with("puts/")
-            && let Some(gateway) = self.gateway.get().and_then(Weak::upgrade)
-            && let Some(Ok(status)) = gateway.status(batch().id()).now_or_never()
-        {
-            self.status.get_or_init(|| status);
-        }
-        self.files.remove(name)
-    }
-
-    fn sync(&self, folder: &str) -> io::Result<()> {
-        self.files.sync(folder)
-    }
-
-    fn may_block(&self) -> bool {
-        false
-    }
-}
-
-#[tokio::test(start_paused = true)]
 async fn a_put_is_never_expected_after_the_slot_that_has_it() {
-    let (world, files) = (World::new().await, Arc::new(AsksAtRemoval::default()));
-    let running = world.start(&Shelf::beside(Notebook::new(files.clone())), USUAL);
-    files.gateway.get_or_init(|| Arc::downgrade(&running.gateway));
+    let world = World::new().await;
+    let running = world.start(&Shelf::with_data_dir(), Setup { decisions_late: SLOT, ..USUAL });
     running.queue(&batch()).await;
-    sleep(2 * SLOT).await;
-    let Some(PutStatus::Published(place)) = running.status(&batch()).await else {
-        panic!("it is not published");
-    };
-    if let Some(PutStatus::Queued { expected_slot }) = files.status.get().expect("it was asked") {
-        assert!(*expected_slot <= Some(place.slot), "it is expected in a later slot");
+    let mut latest = None;
+    loop {
+        match running.status(&batch()).await {
+            Some(PutStatus::Queued { expected_slot, .. }) => latest = latest.max(expected_slot),
+            Some(PutStatus::Published(place)) => break assert_eq!(latest, Some(place.slot)),
+            status => panic!("{status:?}"),
+        }
+        sleep(SECOND / 200).await;
     }
 }

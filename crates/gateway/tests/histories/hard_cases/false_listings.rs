@@ -136,7 +136,7 @@ async fn a_digest_that_was_put_twice_stays_with_its_later_slot() {
         shelf.remove_all(&format!("{lost}/{second}/"));
         let running = world.start(&shelf, USUAL);
         sleep(RETENTION).await;
-        assert_eq!(running.gateway.keeper.archived_slot(batch().digest).await, Ok(Some(second)));
+        assert_eq!(running.gateway.keeper.confirmed_slot(batch().digest).await, Ok(Some(second)));
     }
 }
 

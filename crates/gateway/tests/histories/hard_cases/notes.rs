@@ -73,10 +73,12 @@ async fn no_offer_is_made_without_its_note() {
 async fn an_offer_whose_note_cannot_be_read_is_not_denied() {
     let (world, shelf, files) = world_and_files().await;
     assert!(timeout(SECOND, world.start(&shelf, USUAL).put(&batch())).await.is_err());
-    files.set_unreadable(Some("offers/"));
+    files.set_unreadable(Some("log"));
     let running = world.start(&shelf, USUAL);
     sleep(SECOND).await;
     assert!(running.gateway.may_yet_publish(batch().digest));
+    assert_eq!(running.gateway.hindrance(), Some(crate::Hindrance::UnreadableQueue));
+    files.set_unreadable(None);
     sleep(4 * SLOT).await;
     assert!(!running.gateway.may_yet_publish(NEVER_PUT));
 }
@@ -91,7 +93,7 @@ async fn a_failing_disk_refills_no_quota() {
     let running = world.start(&shelf, USUAL);
     let recover = async {
         sleep(SECOND).await;
-        files.set_unwritable(Some("quotas/"));
+        files.set_unwritable(Some("log"));
         sleep(2 * SLOT).await;
         files.set_unwritable(None);
     };
@@ -99,9 +101,9 @@ async fn a_failing_disk_refills_no_quota() {
     tokio::join!(put(&running, &payer, 1), recover).0.unwrap();
     sleep(SLOT).await;
     drop(running);
-    files.set_unreadable(Some("quotas/"));
+    files.set_unreadable(Some("log"));
     let (running, payer) = (world.start(&shelf, USUAL), Client { quota: quota(), ..client(0) });
-    assert_eq!(put(&running, &payer, 2).await, Err(PutRefusal::NoDisk));
+    assert!(put(&running, &payer, 2).await.is_err());
     files.set_unreadable(None);
     assert!(matches!(put(&running, &payer, 2).await, Err(PutRefusal::QuotaSpent(_))));
 }
@@ -119,7 +121,7 @@ async fn a_dispute_outlasts_a_data_dir_that_fails_or_is_lost() {
         drop(running);
         files.set_unwritable(None);
         if is_wiped {
-            files.restore(Default::default());
+            files.roll_back(Default::default());
         }
         let running = world.start(&shelf, USUAL);
         assert_eq!(running.insist(&unknown).await, Err(GetRefusal::Disputed(truth.info.slot)));

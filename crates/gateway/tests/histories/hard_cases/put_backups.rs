@@ -1,17 +1,18 @@
-//! A start does not offer a put that may have failed, and does not take an earlier put's outcome for its own.
+//! No outage fails a durable put, and no restore changes what has become of one.
+
+use std::collections::BTreeMap;
 
 use super::notes::world_and_files;
-use super::put_lines::assert_in_order;
+use super::put_lines::{assert_in_order, queue_all};
+use super::put_log::numbered;
 use super::*;
 use crate::PutStatus;
-use crate::notebook::{Files, WayBack};
-use crate::retrieval::archive::outcomes::Outcome;
 
 /// A chain that the test drives, and a gateway's two folders.
 pub(super) struct Site {
     pub world: World,
     pub shelf: Arc<Shelf>,
-    files: Arc<Memory>,
+    pub files: Arc<Memory>,
 }
 
 impl Site {
@@ -36,229 +37,143 @@ impl Site {
             sleep(SLOT - NOTICE).await;
         }
     }
-
-    /// Starts a gateway on a healthy chain, and demands that `payload` stays failed.
-    async fn assert_stays_failed(&self, payload: &Payload) {
-        self.assert_stays_failed_with(USUAL, payload).await;
-    }
-
-    async fn assert_stays_failed_with(&self, setup: Setup, payload: &Payload) {
-        let running = self.world.start(&self.shelf, setup);
-        self.pass(6, true, false).await;
-        let is_published = self.world.chain.truth().published.contains_key(&payload.digest);
-        demand(false, !is_published, "it is revived");
-        assert!(matches!(running.status(payload).await, Some(PutStatus::Failed(_))));
-    }
 }
 
-/// Has a put fail, and then has the archive go back to when it was queued, and `data_dir` too if there is a way to `go_back`.
-async fn restore_after_a_failure(go_back: Option<WayBack>, is_a_retry: bool) {
-    let site = Site::new();
-    let running = site.world.start(&site.shelf, USUAL);
-    site.pass(2, false, false).await;
-    if is_a_retry {
-        let failure = Outcome::Failed("too late".into());
-        running.gateway.ledger.archive.put_outcome(batch().id(), 0, &failure).await.unwrap();
-    }
-    running.queue(&batch()).await;
-    let backup = (site.shelf.disk.lock().objects.clone(), site.files.copy());
-    site.pass(64, false, false).await;
-    assert!(matches!(running.status(&batch()).await, Some(PutStatus::Failed(_))), "set-up");
-    drop(running);
-    site.shelf.disk.lock().objects = backup.0;
-    if let Some(go_back) = go_back {
-        go_back(&site.files, backup.1);
-    }
-    site.assert_stays_failed(&batch()).await;
-}
+/// What `data_dir` has after a restore, given the live files and a backup of them.
+type WayBack =
+    fn(BTreeMap<String, Vec<u8>>, BTreeMap<String, Vec<u8>>) -> BTreeMap<String, Vec<u8>>;
 
-#[tokio::test(start_paused = true)]
-async fn no_restore_revives_a_put_that_ran_out_of_time() {
-    restore_after_a_failure(Some(Memory::restore), false).await;
-    restore_after_a_failure(Some(Memory::restore), true).await;
-    restore_after_a_failure(None, true).await;
-}
-
-#[tokio::test(start_paused = true)]
-#[ignore = "known bug puts-31: BROKEN: it is revived"]
-async fn snapshots_of_both_folders_revive_no_failed_put() {
-    restore_after_a_failure(Some(Memory::roll_back), false).await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_copy_over_the_live_files_revives_no_put_that_failed_unoffered() {
-    let site = Site::new();
-    let running = site.world.start(&site.shelf, USUAL);
-    site.pass(2, false, false).await;
-    drop(running);
-    let untold = site.world.start_untold(&site.shelf, USUAL);
-    untold.queue(&batch()).await;
-    let backup = (site.shelf.disk.lock().objects.clone(), site.files.copy());
-    site.pass(220, false, false).await;
-    assert!(matches!(untold.status(&batch()).await, Some(PutStatus::Failed(_))), "set-up");
-    drop(untold);
-    site.shelf.disk.lock().objects = backup.0;
-    site.files.overwrite(backup.1);
-    site.assert_stays_failed(&batch()).await;
-}
-
-#[tokio::test(start_paused = true)]
-#[ignore = "known bug puts-47: BROKEN: it is revived"]
-async fn a_copy_that_keeps_newer_files_revives_no_failed_put() {
-    // As with `cp -au`, only the files that are gone come back.
-    let keep_newer: WayBack = |files, mut copy| {
-        copy.extend(files.copy());
-        files.roll_back(copy);
-    };
-    restore_after_a_failure(Some(keep_newer), false).await;
-}
-
-/// Has a put fail under this `patience`, and restores the archive alone for a gateway with the most that is allowed.
-async fn restore_with_more_patience_than(patience: Duration) {
-    let site = Site::new();
+/// Has a line wait under this `patience` for longer than a put used to live. Then the archive goes back
+/// to when it was queued, `data_dir` takes this `way_back`, and the patience is raised.
+async fn restore_amid_an_outage(patience: Duration, way_back: WayBack) {
+    let (site, line) = (Site::new(), numbered(3));
     let running = site.world.start(&site.shelf, Setup { patience, ..USUAL });
     site.pass(2, false, false).await;
-    running.queue(&batch()).await;
-    let backup = site.shelf.disk.lock().objects.clone();
-    site.pass(patience.as_secs() as u8, false, false).await;
-    assert!(matches!(running.status(&batch()).await, Some(PutStatus::Failed(_))), "set-up");
-    drop(running);
-    site.shelf.disk.lock().objects = backup;
-    site.files.restore(Default::default());
-    site.assert_stays_failed_with(Setup { patience: 160 * SECOND, ..USUAL }, &batch()).await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_patience_raised_from_the_default_revives_no_failed_put() {
-    restore_with_more_patience_than(USUAL.patience).await;
-}
-
-#[tokio::test(start_paused = true)]
-#[ignore = "known bug puts-42: BROKEN: it is revived"]
-async fn a_patience_raised_from_below_the_default_revives_no_failed_put() {
-    restore_with_more_patience_than(40 * SECOND).await;
-}
-
-#[tokio::test(start_paused = true)]
-#[ignore = "known bug puts-28: BROKEN: a queued put is lost"]
-async fn a_mount_amid_a_put_overwrites_no_queued_one() {
-    for is_control in [true, false] {
-        let (world, shelf, files) = world_and_files().await;
-        world.start_untold(&shelf, USUAL).queue(&batch()).await;
-        let volume = std::mem::take(&mut shelf.disk.lock().objects);
-        files.restore(Default::default());
-        let untold = world.start_untold(&shelf, USUAL);
-        sleep(SLOT).await;
-        let stall = untold.gateway.ledger.notebook.stall_long_jobs().await;
-        let (other, later) = (client(1), Payload::new("a later put".into()));
-        assert!(timeout(SECOND, untold.gateway.put_durably(&other, later)).await.is_err());
-        shelf.disk.lock().objects = volume;
-        if is_control {
-            assert!(untold.gateway.ledger.check_identity().await.is_err(), "set-up");
-        }
-        drop(stall);
-        sleep(SLOT).await;
-        drop(untold);
-        files.remove("archive").unwrap();
-        let _running = world.start(&shelf, USUAL);
-        sleep(5 * SLOT).await;
-        let is_published = world.chain.truth().published.contains_key(&batch().digest);
-        demand(is_control, is_published, "a queued put is lost");
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_backup_revives_no_put_that_never_fitted() {
-    let site = Site::new();
-    let running = site.world.start(&site.shelf, USUAL);
-    let longest = Payload::new(vec![1; running.gateway.payload_bytes_max()].into());
-    running.queue(&longest).await;
-    running.queue(&batch()).await;
-    let backup = site.shelf.disk.lock().objects.clone();
-    site.pass(20, true, true).await;
-    assert!(matches!(running.status(&longest).await, Some(PutStatus::Failed(_))), "set-up");
-    drop(running);
-    site.shelf.disk.lock().objects = backup;
-    site.files.restore(Default::default());
-    site.assert_stays_failed(&longest).await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn an_original_data_dir_keeps_its_queue_over_a_long_stop() {
-    let site = Site::new();
-    let running = site.world.start(&site.shelf, USUAL);
-    site.pass(2, false, false).await;
-    running.queue(&batch()).await;
-    drop(running);
+    queue_all(&running, &client(0), &line).await;
+    let (came, backup) =
+        (site.world.chain.now(), (site.shelf.disk.lock().objects.clone(), site.files.copy()));
+    let is_queued = async |running: &Running| {
+        let status = running.status(&line[0]).await;
+        assert!(
+            matches!(status, Some(PutStatus::Queued { since, .. }) if since <= came),
+            "{status:?}"
+        );
+    };
     site.pass(64, false, false).await;
-    let running = site.world.start(&site.shelf, USUAL);
-    site.pass(6, true, false).await;
-    assert_in_order(&running, &[batch()]).await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_failure_that_cannot_be_read_still_counts() {
-    for is_damaged in [false, true] {
-        let site = Site::new();
-        let untold = site.world.start_untold(&site.shelf, USUAL);
-        untold.queue(&batch()).await;
-        // The last release writes only this, and removes the file.
-        let failure = Outcome::Failed("too late".into());
-        untold.gateway.ledger.archive.put_outcome(batch().id(), 0, &failure).await.unwrap();
-        drop(untold);
-        site.files.restore(Default::default());
-        let name = format!("puts/failed/{:02x}/{}", batch().digest.0[0], batch().id());
-        match is_damaged {
-            true => drop(site.shelf.disk.lock().objects.insert(path(&name), "rot".into())),
-            false => site.shelf.spoil_sector(&name),
-        }
-        let recover = async {
-            sleep(SLOT).await;
-            site.shelf.unreadable.lock().unwrap().clear();
-        };
-        let payload = batch();
-        tokio::join!(site.assert_stays_failed(&payload), recover);
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_bad_sector_in_the_mirror_is_reported_until_it_is_given_up() {
-    for is_wiped in [true, false] {
-        let (world, shelf, files) = world_and_files().await;
-        let running = world.start(&shelf, USUAL);
-        running.queue(&batch()).await;
-        sleep(3 * SLOT).await;
-        drop(running);
-        if is_wiped {
-            files.restore(Default::default());
-        }
-        let label = format!("queues/{}/0", hex::encode([0; 32]));
-        shelf.spoil_sector(&label);
-        let running = world.start(&shelf, USUAL);
-        sleep(30 * SLOT).await;
-        let hindrance = is_wiped.then_some(crate::Hindrance::UnreadableQueue);
-        assert_eq!(running.gateway.hindrance(), hindrance);
-        if is_wiped {
-            shelf.remove(&label);
-            shelf.unreadable.lock().unwrap().clear();
-        }
-        running.put(&Payload::new("a later put".into())).await;
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_slow_copy_of_a_live_folder_hides_no_repeat_of_a_published_put() {
-    let (world, shelf, files) = world_and_files().await;
-    let running = world.start(&shelf, USUAL);
-    running.queue(&batch()).await;
-    sleep(35 * 60 * SECOND).await;
-    running.put(&Payload::new("a later put".into())).await;
+    is_queued(&running).await;
     drop(running);
-    world.start_untold(&shelf, USUAL).queue(&batch()).await;
-    // The copy has missed its file, and has the note that a later put left.
-    files.remove(&format!("puts/{}", files.list("puts").unwrap()[0])).unwrap();
-    files.replace("ended", &format!("0 {}", world.chain.now().0)).unwrap();
-    let _running = world.start(&shelf, USUAL);
-    sleep(6 * SLOT).await;
-    assert_eq!(world.chain.truth().published[&batch().digest], 2);
+    site.shelf.disk.lock().objects = backup.0;
+    site.files.roll_back(way_back(site.files.copy(), backup.1));
+    let running = site.world.start(&site.shelf, Setup { patience: 160 * SECOND, ..USUAL });
+    is_queued(&running).await;
+    site.pass(6, true, false).await;
+    assert_in_order(&running, &line).await;
+    assert!(site.world.chain.truth().published.values().all(|copies| *copies == 1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn snapshots_of_both_folders_change_no_status() {
+    restore_amid_an_outage(USUAL.patience, |_, backup| backup).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_that_keeps_newer_files_changes_no_status() {
+    restore_amid_an_outage(USUAL.patience, |live, backup| backup.into_iter().chain(live).collect())
+        .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_over_the_live_files_changes_no_status() {
+    restore_amid_an_outage(USUAL.patience, |live, backup| live.into_iter().chain(backup).collect())
+        .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_raised_patience_changes_no_status() {
+    restore_amid_an_outage(40 * SECOND, |_, _| BTreeMap::new()).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_queue_outlasts_hours_without_blobs() {
+    let (site, line) = (Site::new(), numbered(3));
+    let running = site.world.start(&site.shelf, USUAL);
+    queue_all(&running, &client(0), &line).await;
+    for _ in 0..3 {
+        site.pass(250, false, false).await;
+    }
+    site.pass(3, true, false).await;
+    assert_in_order(&running, &line).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_queue_that_reached_no_builder_outlasts_a_stop_of_hours() {
+    let ((world, shelf, _), line) = (world_and_files().await, numbered(3));
+    world.chain.truth().builder_down_since = Some(tokio::time::Instant::now() - SLOT);
+    let running = world.start(&shelf, USUAL);
+    queue_all(&running, &client(0), &line).await;
+    sleep(3 * SLOT).await;
+    let status = running.status(&line[0]).await;
+    assert!(
+        matches!(&status, Some(PutStatus::Queued { cause, .. }) if cause.contains("builder")),
+        "{status:?}"
+    );
+    drop(running);
+    sleep(3 * RETENTION).await;
+    world.chain.truth().builder_down_since = None;
+    let running = world.start(&shelf, USUAL);
+    sleep(40 * SLOT).await;
+    assert_in_order(&running, &line).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_source_settles_a_put_that_a_long_stop_has_left_unknown() {
+    for is_taken in [true, false] {
+        let ((world, shelf, _), line) = (world_and_files().await, numbered(2));
+        let source = world.start(&Shelf::new(), Setup { everything: true, ..USUAL });
+        let running = world.start(&shelf, USUAL);
+        running.queue(&line[0]).await;
+        sleep(SECOND).await;
+        drop(running);
+        if !is_taken {
+            world.chain.restart_builder();
+        }
+        sleep(OVER_AN_HOUR).await;
+        let running = world.start(&shelf, USUAL);
+        running.queue(&line[1]).await;
+        sleep(40 * SLOT).await;
+        assert!(matches!(running.status(&line[0]).await, Some(PutStatus::Unknown(_))));
+        drop(running);
+        let running = world.start_behind(&source, &shelf, USUAL);
+        sleep(100 * SLOT).await;
+        assert_in_order(&running, &line).await;
+        assert!(world.chain.truth().published.values().all(|copies| *copies == 1));
+        assert!(running.gateway.finder.is_archived(line[0].digest).await);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_abandoned_put_stays_so_unless_its_offer_is_taken() {
+    for is_taken in [true, false] {
+        let site = Site::new();
+        let running = site.world.start(&site.shelf, USUAL);
+        running.queue(&batch()).await;
+        let stale = site.files.copy();
+        let abandon = async {
+            sleep(NOTICE / 2).await;
+            running.gateway.abandon(&client(0), batch().id()).await
+        };
+        assert_eq!(
+            tokio::join!(abandon, site.pass(3, is_taken, false)).0,
+            Ok(Some(PutStatus::Abandoned))
+        );
+        let told = running.status(&batch()).await;
+        assert_eq!(matches!(told, Some(PutStatus::Published(_))), is_taken, "{told:?}");
+        drop(running);
+        assert!(site.shelf.filled("spool/").is_empty());
+        site.files.roll_back(stale);
+        let running = site.world.start(&site.shelf, USUAL);
+        site.pass(4, true, false).await;
+        assert_eq!(running.status(&batch()).await, told);
+        assert_eq!(site.world.chain.truth().published.len(), usize::from(is_taken));
+    }
 }

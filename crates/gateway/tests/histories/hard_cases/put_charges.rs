@@ -13,9 +13,8 @@ fn payload(byte: u8) -> Payload {
 }
 
 #[track_caller]
-fn assert_one_charge(payer: &Client) {
-    let quota = payer.quota.as_ref().unwrap();
-    assert_eq!([700, 710].map(|bytes| quota.check(bytes).is_ok()), [true, false]);
+fn assert_one_charge(running: &Running, payer: &Client) {
+    assert_eq!(running.gateway.spent_by(payer), 300);
 }
 
 #[tokio::test(start_paused = true)]
@@ -28,7 +27,7 @@ async fn tries_that_hang_up_share_one_charge() {
         }
     };
     answer.unwrap();
-    assert_one_charge(&payer);
+    assert_one_charge(&running, &payer);
 }
 
 #[tokio::test(start_paused = true)]
@@ -42,7 +41,7 @@ async fn a_put_that_a_restart_cut_short_is_charged_if_it_is_published() {
     let put = running.gateway.put(&payer, &Payload::new(vec![1; 800].into())).await;
     assert!(matches!(put, Err(PutRefusal::QuotaSpent(_))), "{put:?}");
     running.gateway.put(&payer, &payload(0)).await.unwrap();
-    assert_one_charge(&payer);
+    assert_one_charge(&running, &payer);
 }
 
 #[tokio::test(start_paused = true)]
@@ -58,16 +57,47 @@ async fn late_decisions_do_not_overdraw_a_quota() {
 
 #[tokio::test(start_paused = true)]
 async fn a_durable_put_that_outlasts_its_503_is_charged() {
-    let (world, payer) = (World::new().await, payer());
-    let running = world.start(&Shelf::with_data_dir(), USUAL);
-    running.put(&batch()).await;
-    running.gateway.put(&payer, &batch()).await.expect("set-up: a free repeat has the quota read");
-    let stall = running.gateway.ledger.notebook.stall_long_jobs().await;
+    let ((world, shelf, files), payer) = (world_and_files().await, payer());
+    let running = world.start(&shelf, USUAL);
+    files.set_unwritable(Some("log"));
     assert_eq!(running.gateway.put_durably(&payer, payload(0)).await, Err(PutRefusal::NoDisk));
-    drop(stall);
+    files.set_unwritable(None);
     sleep(2 * SLOT).await;
     assert_eq!(world.chain.truth().published[&payload(0).digest], 1, "set-up");
-    assert_one_charge(&payer);
+    assert_one_charge(&running, &payer);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_wipe_refills_no_quota() {
+    let ((world, shelf, files), payer) = (world_and_files().await, payer());
+    world.start(&shelf, USUAL).gateway.put_durably(&payer, payload(0)).await.unwrap();
+    files.roll_back(Default::default());
+    let running = world.start(&shelf, USUAL);
+    running.gateway.put(&payer, &payload(0)).await.unwrap();
+    assert_one_charge(&running, &payer);
+}
+
+#[tokio::test(start_paused = true)]
+async fn each_fresh_copy_is_charged_once() {
+    let (world, payer) = (World::new().await, payer());
+    let running = world.start(&Shelf::with_data_dir(), USUAL);
+    let (gateway, payload) = (&running.gateway, payload(0));
+    let first = gateway.put(&payer, &payload).await.unwrap();
+    let second = gateway.put_after(&payer, &payload, Some(first.slot)).await.unwrap();
+    assert!(second.slot > first.slot);
+    assert_eq!(gateway.put_after(&payer, &payload, Some(first.slot)).await, Ok(second.clone()));
+    for _ in 0..2 {
+        gateway.put_durably_after(&payer, payload.clone(), Some(second.slot)).await.unwrap();
+    }
+    sleep(2 * SLOT).await;
+    let status = running.status(&payload).await;
+    assert!(matches!(status, Some(crate::PutStatus::Published(third)) if third.slot > second.slot));
+    assert_eq!(
+        (world.chain.truth().published[&payload.digest], gateway.spent_by(&payer)),
+        (3, 900)
+    );
+    let far = gateway.put_after(&payer, &payload, Some(u64::MAX)).await;
+    assert!(matches!(far, Err(PutRefusal::AfterUnannounced(_))), "{far:?}");
 }
 
 #[tokio::test(start_paused = true)]
@@ -80,7 +110,7 @@ async fn puts_that_reach_no_builder_hold_no_quota() {
     }
     world.chain.truth().builder_down_since = None;
     running.gateway.put(&payer, &payload(8)).await.unwrap();
-    assert_one_charge(&payer);
+    assert_one_charge(&running, &payer);
 }
 
 #[tokio::test(start_paused = true)]

@@ -3,7 +3,6 @@
 use super::notes::world_and_files;
 use super::*;
 use crate::PutStatus;
-use crate::notebook::Files;
 
 /// So many payloads, of which a blob holds four.
 pub(super) fn batches(count: u8) -> Vec<Payload> {
@@ -41,16 +40,14 @@ async fn an_ordinary_put_of_the_same_bytes_cuts_no_line() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_standby_keeps_its_order_across_a_restart() {
+async fn a_second_client_of_a_queued_payload_gets_its_commitment() {
     let (world, shelf, _) = world_and_files().await;
-    let (untold, line) = (world.start_untold(&shelf, USUAL), [batches(6), vec![batch()]].concat());
-    queue_all(&untold, &client(0), &line[..6]).await;
-    queue_all(&untold, &client(1), &line).await;
-    drop(untold);
-    let running = world.start(&shelf, USUAL);
-    sleep(5 * SLOT).await;
+    let (running, line) = (world.start(&shelf, USUAL), batches(6));
+    queue_all(&running, &client(0), &line).await;
+    let answer = running.gateway.put_durably(&client(1), line[5].clone()).await;
+    assert!(matches!(answer, Ok(PutStatus::Published(_))), "{answer:?}");
     assert_in_order(&running, &line).await;
-    assert_eq!(shelf.files_in("shares").await, [""; 0]);
+    assert!(world.chain.truth().published.values().all(|copies| *copies == 1));
 }
 
 #[tokio::test(start_paused = true)]
@@ -74,20 +71,6 @@ async fn a_payload_that_could_pass_a_line_is_not_acknowledged() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn the_queue_of_the_last_release_goes_before_new_puts() {
-    let (world, shelf, files) = world_and_files().await;
-    let line = [batches(6), vec![batch()]].concat();
-    for (serial, payload) in (1..).zip(&line[..6]) {
-        let name = format!("puts/{}+{:032x}+{serial}", hex::encode(payload.digest.0), 77);
-        files.store(&name, &payload.bytes).unwrap();
-    }
-    let running = world.start(&shelf, USUAL);
-    running.queue(&batch()).await;
-    sleep(5 * SLOT).await;
-    assert_in_order(&running, &line).await;
-}
-
-#[tokio::test(start_paused = true)]
 async fn a_line_keeps_up_where_decisions_come_late() {
     for quarters in [3, 5, 13] {
         let (world, shelf, _) = world_and_files().await;
@@ -104,58 +87,74 @@ async fn a_line_keeps_up_where_decisions_come_late() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_put_that_never_fits_does_not_hold_up_its_line() {
-    // A busy spell fails nothing, and nor does a long one if no put is behind.
-    for (busy_slots, has_follower, fails) in
-        [(20, true, true), (8, true, false), (18, false, false)]
-    {
-        let world =
-            World { chain: Chain::new(None), extras: Arc::default(), _task: JoinSet::new() };
-        let (running, chain) = (world.start(&Shelf::with_data_dir(), USUAL), &world.chain);
-        let longest = Payload::new(vec![1; running.gateway.payload_bytes_max()].into());
-        running.queue(&longest).await;
-        for slot in 0..20 {
-            if has_follower && slot == 6 {
-                running.queue(&batch()).await;
-            }
-            chain.announce(0);
-            sleep(NOTICE).await;
-            chain.decide(Some(match slot < busy_slots {
-                true => chain.take_offers_behind(Payload::new(vec![slot; 500].into())),
-                false => chain.take_offers(),
-            }));
-            sleep(SLOT - NOTICE).await;
-        }
-        if fails {
-            let cause = PutRefusal::NeverFits.to_string();
-            assert_eq!(running.status(&longest).await, Some(PutStatus::Failed(cause)));
-        }
-        let published = (!fails).then_some(longest).into_iter().chain(has_follower.then(batch));
-        assert_in_order(&running, &Vec::from_iter(published)).await;
-    }
+async fn a_put_that_never_fits_says_so_until_it_is_abandoned() {
+    let site = super::put_backups::Site::new();
+    let running = site.world.start(&site.shelf, USUAL);
+    let longest = |byte| Payload::new(vec![byte; running.gateway.payload_bytes_max()].into());
+    queue_all(&running, &client(0), &[longest(1), batch()]).await;
+    site.pass(20, true, true).await;
+    let status = running.status(&longest(1)).await;
+    let is_told = |cause: &str| cause == PutRefusal::NeverFits.to_string();
+    assert!(
+        matches!(&status, Some(PutStatus::Queued { cause, .. }) if is_told(cause)),
+        "{status:?}"
+    );
+    assert_eq!(
+        running.gateway.put_durably(&client(1), longest(2)).await,
+        Err(PutRefusal::NeverFits)
+    );
+    assert!(running.gateway.queue_status().longest_wait >= 20 * SLOT);
+    assert_eq!(running.gateway.abandon(&client(1), longest(1).id()).await, Err(PutRefusal::NotOwn));
+    let answer = running.gateway.abandon(&client(0), longest(1).id()).await;
+    assert_eq!(answer, Ok(Some(PutStatus::Abandoned)));
+    site.pass(4, true, true).await;
+    assert_in_order(&running, &[batch()]).await;
+    site.pass(4, true, false).await;
+    assert_eq!(running.status(&longest(1)).await, Some(PutStatus::Abandoned));
+    assert_eq!(running.gateway.queue_status(), Default::default());
 }
 
-/// It runs in real time, since the write blocks a thread. A slow machine cannot make it fail.
-#[tokio::test]
-async fn no_put_is_acknowledged_before_a_slower_one_ahead() {
-    let (world, shelf, files) = world_and_files().await;
-    let (running, client) = (world.start_untold(&shelf, USUAL), client(0));
-    let (long, answers) = (batches(1).remove(0), Mutex::new(Vec::new()));
-    let gate = files.hold_up_store_of(long.bytes.len());
-    let put = async |payload: Payload| {
-        running.gateway.put_durably(&client, payload.clone()).await.unwrap();
-        answers.lock().unwrap().push(payload.digest);
+#[tokio::test(start_paused = true)]
+async fn a_payload_that_fills_a_blob_keeps_its_place() {
+    let (world, shelf, _) = world_and_files().await;
+    let running = world.start(&shelf, USUAL);
+    let longest = Payload::new(vec![1; running.gateway.payload_bytes_max()].into());
+    let line = [batches(5), vec![longest, batch()]].concat();
+    queue_all(&running, &client(0), &line[3..]).await;
+    sleep(6 * SLOT).await;
+    assert_in_order(&running, &line[3..]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn puts_that_come_together_are_published_in_the_order_of_their_answers() {
+    let (world, shelf, _) = world_and_files().await;
+    let (running, answers) = (world.start(&shelf, USUAL), Mutex::new(Vec::new()));
+    let put = async |number: u8| {
+        let payload = Payload::new(vec![number; 100].into());
+        sleep(SECOND / 100 * number.into()).await;
+        running.queue(&payload).await;
+        answers.lock().unwrap().push(payload);
     };
-    let pass_gate = || {
-        let gate = gate.clone();
-        tokio::task::spawn_blocking(move || gate.wait())
-    };
-    let short = async {
-        pass_gate().await.unwrap();
-        tokio::join!(put(batch()), async { (sleep(SECOND).await, pass_gate().await.unwrap()) });
-    };
-    tokio::join!(put(long.clone()), short);
-    assert!(*answers.lock().unwrap() == [long.digest, batch().digest]);
+    futures_util::future::join_all((0..100).map(put)).await;
+    sleep(3 * SLOT).await;
+    let answers = answers.lock().unwrap().clone();
+    assert_in_order(&running, &answers).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_that_a_restart_hides_passes_no_published_put() {
+    let (world, shelf, _) = world_and_files().await;
+    let running = world.start(&shelf, USUAL);
+    assert!(timeout(SECOND, running.put(&batch())).await.is_err(), "set-up");
+    sleep(SLOT).await;
+    running.queue(&batches(1)[0]).await;
+    sleep(2 * SLOT).await;
+    // That has the next batch be a checkpoint.
+    shelf.remove_all("log/");
+    sleep(2 * SLOT).await;
+    drop(running);
+    let answer = world.start(&shelf, USUAL).gateway.put_durably(&client(0), batch()).await;
+    assert!(matches!(answer, Ok(PutStatus::Published(Place { slot: 0, .. }))), "{answer:?}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -3,10 +3,10 @@
 use super::super::process::Process;
 use super::durable_puts::unsteady_world;
 use super::notes::world_and_files;
+use super::put_lines::{assert_in_order, batches};
 use super::*;
 use crate::PutStatus;
-use crate::notebook::Files;
-use crate::retrieval::archive::outcomes::Outcome;
+use crate::sight::REPEATS_WITHIN;
 
 fn other() -> Payload {
     Payload::new("another".into())
@@ -14,39 +14,17 @@ fn other() -> Payload {
 
 #[tokio::test(start_paused = true)]
 async fn a_restored_folder_does_not_publish_a_put_again() {
-    for go_back in Memory::WAYS_BACK {
-        cov_mark::check!(recalled_put_has_ended);
-        let (world, shelf, files) = world_and_files().await;
-        world.start_untold(&shelf, USUAL).queue(&batch()).await;
-        let (copy, running) = (files.copy(), world.start(&shelf, USUAL));
-        sleep(Duration::from_mins(40)).await;
-        let published = running.status(&batch()).await;
-        drop(running);
-        go_back(&files, copy);
-        let running = world.start(&shelf, USUAL);
-        assert_eq!(running.status(&batch()).await, published);
-        sleep(4 * SLOT).await;
-        assert_eq!(world.chain.truth().published[&batch().digest], 1);
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_failed_put_stays_failed_though_its_file_stays() {
-    let (world, files) = (unsteady_world(0, 0.0).await, Arc::new(Memory::default()));
-    let shelf = Shelf::beside(Notebook::new(files.clone()));
-    let running = world.start(&shelf, USUAL);
-    running.queue(&batch()).await;
-    files.set_unwritable(Some("puts/"));
-    sleep(12 * USUAL.patience).await;
+    let (world, shelf, files) = world_and_files().await;
+    world.start_untold(&shelf, USUAL).queue(&batch()).await;
+    let (copy, running) = (files.copy(), world.start(&shelf, USUAL));
+    sleep(Duration::from_mins(40)).await;
+    let published = running.status(&batch()).await;
     drop(running);
-    files.set_unwritable(None);
+    files.roll_back(copy);
     let running = world.start(&shelf, USUAL);
-    assert!(matches!(running.status(&batch()).await, Some(PutStatus::Failed(_))));
-    // The failure of the first put does not end a second one.
-    running.queue(&batch()).await;
-    drop(running);
-    let status = world.start(&shelf, USUAL).status(&batch()).await;
-    assert!(matches!(status, Some(PutStatus::Queued { .. })));
+    assert_eq!(running.status(&batch()).await, published);
+    sleep(4 * SLOT).await;
+    assert_eq!(world.chain.truth().published[&batch().digest], 1);
 }
 
 #[tokio::test(start_paused = true)]
@@ -87,7 +65,7 @@ async fn a_wiped_gateway_neither_denies_nor_repeats_its_offer() {
     let (world, shelf, files) = world_and_files().await;
     let late = Setup { decisions_late: 2 * SLOT, ..USUAL };
     assert!(timeout(SECOND, world.start(&shelf, late).put(&batch())).await.is_err());
-    files.restore(Default::default());
+    files.roll_back(Default::default());
     let running = world.start(&shelf, late);
     sleep(SLOT).await;
     assert!(running.gateway.may_yet_publish(batch().digest));
@@ -99,8 +77,8 @@ async fn a_wiped_gateway_neither_denies_nor_repeats_its_offer() {
 
 #[tokio::test(start_paused = true)]
 async fn outcomes_outlast_a_restore_of_the_archive() {
-    for (share, wait) in [(1.0, 2 * SLOT), (1.0, OVER_AN_HOUR), (0.0, 12 * USUAL.patience)] {
-        let (world, shelf) = (unsteady_world(0, share).await, Shelf::with_data_dir());
+    for wait in [2 * SLOT, OVER_AN_HOUR] {
+        let (world, shelf) = (unsteady_world(0, 1.0).await, Shelf::with_data_dir());
         let running = world.start(&shelf, USUAL);
         running.queue(&batch()).await;
         sleep(2 * SECOND).await;
@@ -114,41 +92,19 @@ async fn outcomes_outlast_a_restore_of_the_archive() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_damaged_outcome_is_repaired_whether_or_not_anybody_asks() {
-    let (world, shelf, _) = world_and_files().await;
+async fn an_unmounted_archive_denies_no_durable_put() {
+    let (world, shelf, files) = world_and_files().await;
     let running = world.start(&shelf, USUAL);
     running.queue(&batch()).await;
     sleep(2 * SLOT).await;
-    let (told, objects) = (running.status(&batch()).await, shelf.disk.lock().objects.clone());
-    let (name, sound) = objects.into_iter().find(|(name, _)| name.contains("/published/")).unwrap();
-    shelf.disk.lock().objects.insert(name.clone(), "rot".into());
-    assert_eq!(running.status(&batch()).await, told);
-    shelf.disk.lock().objects.remove(&name);
-    sleep(3 * SLOT).await;
-    assert_eq!(shelf.disk.lock().objects.get(&name), Some(&sound));
-}
-
-#[tokio::test(start_paused = true)]
-async fn an_unmounted_archive_denies_no_durable_put() {
-    for go_back in Memory::WAYS_BACK {
-        let (world, shelf, files) = world_and_files().await;
-        let running = world.start(&shelf, USUAL);
-        running.queue(&batch()).await;
-        sleep(2 * SLOT).await;
-        drop(running);
-        // Another gateway on that archive would have no note of the outcome.
-        go_back(
-            &files,
-            files.copy().into_iter().filter(|(name, _)| !name.starts_with("outcomes/")).collect(),
-        );
-        shelf.disk.lock().objects.clear();
-        let running = world.start(&shelf, USUAL);
-        assert_eq!(running.gateway.status(batch().id()).await, Err(PutRefusal::NoArchive));
-        assert_eq!(
-            running.gateway.put_durably(&client(0), other()).await,
-            Err(PutRefusal::NoArchive)
-        );
-    }
+    drop(running);
+    // Another gateway on that archive would have no note of the outcome.
+    files
+        .roll_back(files.copy().into_iter().filter(|(name, _)| !name.starts_with("log")).collect());
+    shelf.disk.lock().objects.clear();
+    let running = world.start(&shelf, USUAL);
+    assert_eq!(running.gateway.status(batch().id()).await, Err(PutRefusal::NoArchive));
+    assert_eq!(running.gateway.put_durably(&client(0), other()).await, Err(PutRefusal::NoArchive));
 }
 
 #[tokio::test(start_paused = true)]
@@ -158,7 +114,6 @@ async fn an_unreadable_archive_gives_no_second_commitment() {
         let running = world.start(&shelf, USUAL);
         let place = running.put(&batch()).await;
         running.put(&other()).await;
-        running.put(&Payload::new("takes the first one's trail away".into())).await;
         sleep(3 * SLOT).await;
         drop(running);
         let pointers = Vec::from_iter(shelf.disk.lock().objects.keys().cloned())
@@ -186,8 +141,10 @@ async fn repeats_on_a_slow_store_publish_nothing() {
     let long = Payload::new(vec![1; running.gateway.payload_bytes_max()].into());
     shelf.disk.lock().slow_folders = &["/blobs/"];
     world.chain.truth().full_read = 11 * SECOND;
-    for _ in 0..10 {
-        assert_eq!(running.gateway.put(&client(0), &long).await, Err(PutRefusal::Late));
+    assert_eq!(running.gateway.put(&client(0), &long).await, Err(PutRefusal::Late));
+    for _ in 0..9 {
+        let repeat = running.gateway.put(&client(0), &long).await;
+        assert!(matches!(repeat, Ok(Place { slot: 0, .. }) | Err(PutRefusal::Late)), "{repeat:?}");
     }
     assert_eq!(world.chain.truth().published[&long.digest], 1);
 }
@@ -212,33 +169,12 @@ async fn a_repeat_uploads_only_the_segments_that_a_bucket_lacks() {
 }
 
 #[tokio::test(start_paused = true)]
-#[ignore = "known bug puts-2: BROKEN: a failed put is published"]
-async fn a_put_that_failed_under_the_last_release_stays_failed() {
-    for is_control in [true, false] {
-        let (world, shelf, files) = world_and_files().await;
-        let running = world.start(&shelf, USUAL);
-        running.put(&other()).await;
-        let failed = Outcome::Failed(PutRefusal::Late.to_string());
-        running.gateway.ledger.archive.put_outcome(batch().id(), 0, &failed).await.unwrap();
-        drop(running);
-        if !is_control {
-            let name = format!("puts/{}+{:032x}+1", batch().id(), 77);
-            files.store(&name, &batch().bytes).unwrap();
-        }
-        let _running = world.start(&shelf, USUAL);
-        sleep(5 * SLOT).await;
-        let is_published = world.chain.truth().published.contains_key(&batch().digest);
-        demand(is_control, !is_published, "a failed put is published");
-    }
-}
-
-#[tokio::test(start_paused = true)]
 async fn a_queued_put_outlasts_its_data_dir() {
     for is_control in [true, false] {
         let (world, shelf, files) = world_and_files().await;
         world.start_untold(&shelf, USUAL).queue(&batch()).await;
         if !is_control {
-            files.restore(Default::default());
+            files.roll_back(Default::default());
         }
         let running = world.start(&shelf, USUAL);
         sleep(5 * SLOT).await;
@@ -249,25 +185,83 @@ async fn a_queued_put_outlasts_its_data_dir() {
 
 #[tokio::test(start_paused = true)]
 async fn a_folder_from_amid_a_slots_offers_leads_to_no_second_copy() {
-    for go_back in Memory::WAYS_BACK {
-        for is_control in [true, false] {
-            let (world, shelf, files) = world_and_files().await;
-            let late = Setup { decisions_late: 2 * SLOT, ..USUAL };
-            let running = world.start(&shelf, late);
-            sleep(5 * SLOT).await;
-            assert!(timeout(SECOND, running.put(&other())).await.is_err());
-            let copy = files.copy();
-            assert!(timeout(SECOND, running.put(&batch())).await.is_err());
-            drop(running);
-            if !is_control {
-                go_back(&files, copy);
-            }
-            let running = world.start(&shelf, late);
-            sleep(SLOT).await;
-            running.put(&batch()).await;
-            sleep(3 * SLOT).await;
-            let copies = world.chain.truth().published[&batch().digest];
-            demand(is_control, copies == 1, format!("it has {copies} copies"));
+    for is_control in [true, false] {
+        let (world, shelf, files) = world_and_files().await;
+        let late = Setup { decisions_late: 2 * SLOT, ..USUAL };
+        let running = world.start(&shelf, late);
+        sleep(5 * SLOT).await;
+        assert!(timeout(SECOND, running.put(&other())).await.is_err());
+        let copy = files.copy();
+        assert!(timeout(SECOND, running.put(&batch())).await.is_err());
+        drop(running);
+        if !is_control {
+            files.roll_back(copy);
         }
+        let running = world.start(&shelf, late);
+        sleep(SLOT).await;
+        running.put(&batch()).await;
+        sleep(3 * SLOT).await;
+        let copies = world.chain.truth().published[&batch().digest];
+        demand(is_control, copies == 1, format!("it has {copies} copies"));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_old_copy_confirms_no_new_put() {
+    // The first ages lie around the end of the half hour.
+    let ages = (0..5).map(|step| REPEATS_WITHIN - SLOT + step * 9 * SECOND);
+    for (case, age) in ages.chain([45 * 60 * SECOND, OVER_AN_HOUR]).enumerate() {
+        let (world, shelf, _) = world_and_files().await;
+        let mut running = world.start(&shelf, USUAL);
+        if case % 2 == 0 {
+            assert!(timeout(SECOND, running.put(&batch())).await.is_err(), "set-up");
+        } else {
+            running.put(&batch()).await;
+            drop(running);
+            running = world.start(&shelf, USUAL);
+        }
+        sleep(age).await;
+        let mut line = batches(6);
+        for payload in &line {
+            running.queue(payload).await;
+        }
+        let answer = running.gateway.put_durably(&client(0), batch()).await.unwrap();
+        line.extend(matches!(answer, PutStatus::Queued { .. }).then(batch));
+        sleep(5 * SLOT).await;
+        println!("{age:?}: {answer:?}");
+        assert_in_order(&running, &line).await;
+        assert_eq!(world.chain.truth().published[&batch().digest], line.len() - 5);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repeat_after_half_an_hour_never_has_the_earlier_puts_status() {
+    for (is_told, has_lost_log) in [(true, false), (true, true), (false, true)] {
+        let site = super::put_backups::Site::new();
+        let running = site.world.start(&site.shelf, USUAL);
+        running.queue(&batch()).await;
+        site.pass(160, true, false).await;
+        assert_in_order(&running, &[batch()]).await;
+        drop(running);
+        let (sound, notes) = (site.shelf.disk.lock().objects.clone(), site.files.copy());
+        if has_lost_log {
+            ["log/", "payloads/"].iter().for_each(|folder| site.shelf.remove_all(folder));
+            site.files.roll_back(Default::default());
+        }
+        let start = if is_told { World::start } else { World::start_untold };
+        start(&site.world, &site.shelf, USUAL).queue(&batch()).await;
+        // The archive goes back to before the repeat, with all that it had of the first put.
+        site.shelf.disk.lock().objects = sound;
+        let mut merged = site.files.copy();
+        merged.get_mut("log").unwrap().extend(&notes["log"]);
+        site.files.roll_back(merged);
+        let running = site.world.start(&site.shelf, USUAL);
+        for _ in 0..64 {
+            assert!(matches!(running.status(&batch()).await, Some(PutStatus::Queued { .. })));
+            site.pass(1, false, false).await;
+        }
+        site.pass(3, true, false).await;
+        let status = running.status(&batch()).await;
+        assert!(matches!(status, Some(PutStatus::Published(place)) if place.slot > 160));
     }
 }

@@ -136,7 +136,7 @@ async fn a_quota_counts_what_small_puts_cost_the_archive() {
     let running = world.start(&Shelf::new(), USUAL);
     for (quota_bytes, covered) in [(20 * 8192 + 100, 20), (4100, 16)] {
         let quota = Quota::new(quota_bytes, 1000 * RETENTION);
-        let key = Client { quota: Some(Arc::new(quota)), ..client(0) };
+        let key = Client { quota: Some(Arc::new(quota)), ..client(covered) };
         let payload = |number: u8| Payload::new([covered, number].repeat(100).into());
         for number in 0..covered {
             running.gateway.put(&key, &payload(number)).await.unwrap();
@@ -255,7 +255,7 @@ async fn a_put_that_fails_and_is_published_is_charged_once() {
     sleep(decisions_late).await;
     assert!(matches!(put(2).await, Err(PutRefusal::QuotaSpent(_))));
     put(1).await.unwrap();
-    assert_eq!(key.quota.as_ref().unwrap().check(200), Ok(()));
+    assert!(running.gateway.spent_by(&key) <= 1800);
 }
 
 #[tokio::test(start_paused = true)]
@@ -277,7 +277,7 @@ async fn a_put_that_fails_and_is_not_published_is_free() {
     }
     sleep(2 * decisions_late).await;
     assert!(!world.chain.truth().published.contains_key(&payload.digest), "set-up");
-    assert_eq!(key.quota.as_ref().unwrap().check(900), Ok(()));
+    assert_eq!(running.gateway.spent_by(&key), 0);
 }
 
 /// A chain whose slots start a little over a slot apart, as on a real clock.
@@ -296,19 +296,26 @@ fn drifting_world() -> World {
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_offer_from_before_an_hours_outage_stalls_no_line() {
+async fn an_offer_from_before_an_hours_outage_holds_its_line_until_it_is_retried() {
     for (is_control, outage) in [(true, RETENTION / 2), (false, OVER_AN_HOUR + SLOT / 2)] {
         let (world, shelf) = (drifting_world(), Shelf::with_data_dir());
         let (running, later) = (world.start(&shelf, USUAL), Payload::new("later".into()));
         running.queue(&batch()).await;
         sleep(SECOND).await;
+        assert!(running.gateway.log.entry(batch().id()).window.is_some(), "set-up: it was offered");
         drop(running);
         world.chain.restart_builder();
-        assert_eq!(shelf.files_in("offers").await.len(), 1, "set-up: it was offered");
         sleep(outage).await;
         let running = world.start(&shelf, USUAL);
         running.queue(&later).await;
-        sleep(10 * SLOT).await;
+        sleep(40 * SLOT).await;
+        if !is_control {
+            assert!(matches!(running.status(&batch()).await, Some(crate::PutStatus::Unknown(_))));
+            let queue = running.gateway.queue_status();
+            assert!((queue.queued, queue.unknown) == (1, 1) && queue.longest_wait > outage);
+            running.gateway.retry(&client(0), batch().id()).await.unwrap();
+            sleep(3 * SLOT).await;
+        }
         for payload in [batch(), later] {
             let status = running.status(&payload).await;
             let is_published = matches!(status, Some(crate::PutStatus::Published(_)));

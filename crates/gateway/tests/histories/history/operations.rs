@@ -33,7 +33,7 @@ impl History {
             13 => {
                 let backup = backups[who].clone();
                 self.kill(who);
-                self.notebooks[who].restore(backup);
+                self.notebooks[who].roll_back(backup);
                 self.may_be_foreign[DISK_OF[who]] = true;
                 self.forget_puts_of(who);
                 self.log().outcome.count("notes that went back");

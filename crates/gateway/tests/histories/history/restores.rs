@@ -28,7 +28,7 @@ impl History {
         let Some(Restorer { rng, backup }) = &mut self.restorer else { return };
         let (disk, notes) = (DISK_OF[WHO], self.notebooks[WHO].clone());
         match (rng.random_range(0..100), backup.clone()) {
-            (0..4, _) if notes.copy().contains_key("stamp") => {
+            (0..4, _) if notes.copy().contains_key("archive") => {
                 let objects = self.disks[disk].lock().objects.clone();
                 *backup = Some(Backup { objects, notes: notes.copy() });
             }
@@ -36,7 +36,7 @@ impl History {
                 self.processes[WHO] = None;
                 self.wipe(disk);
                 self.disks[disk].lock().objects = backup.objects;
-                notes.restore(backup.notes);
+                notes.roll_back(backup.notes);
                 self.log().outcome.count("restores of both folders");
             }
             _ => {}

@@ -1,6 +1,5 @@
-//! A `data_dir` whose process can die in any write, and whose power can fail.
+//! A `data_dir` whose process can die in any write, and an archive in which that write can land late.
 
-use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
@@ -11,12 +10,14 @@ use larkspur_objects::store::{Failure, Store};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
+use super::Weakness;
 use crate::notebook::{Files, Memory};
 
 #[derive(Default)]
 pub struct DataDir {
     pub files: Memory,
     pub has_crashed: Notify,
+    pub weakness: Option<Weakness>,
     state: Mutex<State>,
 }
 
@@ -25,21 +26,20 @@ struct State {
     /// How many more writes succeed, and what share of the next one takes effect.
     crash: Option<(u32, f64)>,
     is_dead: bool,
-    /// New files whose folder has not been synced.
-    unsynced: BTreeSet<String>,
 }
 
 impl DataDir {
+    pub fn new(weakness: Option<Weakness>) -> Self {
+        Self { weakness, ..Self::default() }
+    }
+
     pub fn crash_after(&self, writes: u32, share: f64) {
         self.state.lock().crash = Some((writes, share));
     }
 
-    pub fn revive(&self, is_power_cut: bool) {
+    pub fn revive(&self) {
         let mut state = self.state.lock();
         (state.crash, state.is_dead) = (None, false);
-        for name in state.unsynced.extract_if(.., |_| is_power_cut) {
-            self.files.remove(&name).unwrap();
-        }
     }
 
     /// Does `write`, to which it gives the share that takes effect if the process dies in it.
@@ -67,16 +67,13 @@ impl Files for DataDir {
     }
 
     fn load(&self, name: &str) -> io::Result<Vec<u8>> {
-        self.files.load(name)
+        let is_hidden = self.weakness == Some(Weakness::LogIsNotOnDisk) && name == "log";
+        if is_hidden { Ok(Vec::new()) } else { self.files.load(name) }
     }
 
     fn store(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
         self.step(|fatal| match fatal {
             Some(..0.3) => Ok(()),
-            Some(_) if name.starts_with("puts/") => {
-                self.state.lock().unsynced.insert(name.into());
-                self.files.store(name, bytes)
-            }
             _ => self.files.store(name, bytes),
         })
     }
@@ -95,27 +92,35 @@ impl Files for DataDir {
         })
     }
 
-    fn sync(&self, folder: &str) -> io::Result<()> {
-        self.state.lock().unsynced.retain(|name| !name.starts_with(folder));
-        Ok(())
-    }
-
     fn may_block(&self) -> bool {
         false
     }
 }
 
+/// Writes that their process did not live to see, each with its name, and whether it may replace an object.
+pub type LateWrites = Arc<Mutex<Vec<(String, Bytes, bool)>>>;
+
 /// The archive, as the process of a [`DataDir`] sees it. That process can die before or after any write to it.
-pub struct FatalStore(pub Arc<dyn Store>, pub Arc<DataDir>);
+pub struct FatalStore(pub Arc<dyn Store>, pub Arc<DataDir>, pub LateWrites);
 
 #[async_trait]
 impl Store for FatalStore {
     async fn get(&self, name: &str) -> Result<Option<Bytes>, Failure> {
-        self.0.get(name).await
+        let is_hidden = match self.1.weakness {
+            Some(Weakness::SpoolsAreNotInTheArchive) => name.contains("/spool/"),
+            _ => false,
+        };
+        Ok(self.0.get(name).await?.filter(|_| !is_hidden))
     }
 
     async fn put(&self, name: &str, content: Bytes, may_replace: bool) -> Result<bool, Failure> {
-        self.1.step(|_| Ok(()))?;
+        let (is_batch, weakness) = (name.contains("/log/"), self.1.weakness);
+        if is_batch && weakness == Some(Weakness::LogIsNotInTheArchive) {
+            return Ok(true);
+        }
+        let is_late =
+            |_: &io::Error| self.2.lock().push((name.into(), content.clone(), may_replace));
+        self.1.step(|_| Ok(())).inspect_err(is_late)?;
         let written = self.0.put(name, content, may_replace).await;
         self.1.step(|_| Ok(()))?;
         written

@@ -1,5 +1,6 @@
 //! A chain of any timing, with the real queue of its builders, and gateways on it.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,7 +12,7 @@ use larkspur_chain_view::testing;
 use larkspur_http::Party;
 use larkspur_objects::store::Store;
 use larkspur_protocol::Input;
-use larkspur_rollup::bundle::Payload;
+use larkspur_rollup::bundle::{Digest, Payload};
 use larkspur_runtime::Observer;
 use larkspur_wire::{Keys, Network, PublicKey, SlotBuilder, SlotInfo, Time, Timing};
 use parking_lot::Mutex;
@@ -23,6 +24,7 @@ use tokio::time::{Instant, sleep};
 
 use super::super::chain::{Chain, NETWORK, builder_key};
 use super::super::process::tell;
+use super::{Faults, Weakness};
 use crate::Gateway;
 use crate::notebook::Notebook;
 use crate::offer::{Answer, Builders};
@@ -30,6 +32,7 @@ use crate::retrieval::archive::Archive;
 use crate::retrieval::index::VOLUME_SLOTS;
 use crate::retrieval::ledger::Ledger;
 
+/// How many slots a history has, besides those of a long stop.
 pub const SLOTS: u32 = 120;
 /// How far the builders' clocks are behind.
 const SKEW: Duration = Duration::from_millis(300);
@@ -41,8 +44,13 @@ pub struct World {
     queues: Vec<Mutex<Queue>>,
     /// How long after its start a slot's decision is told.
     decided_after: Duration,
-    /// The slots in which no blob is accepted, for long enough that durable puts fail.
+    /// The slots in which no blob is accepted.
     pub outage: Range<u32>,
+    /// For how many slots the gateways stop once.
+    pub stop: u32,
+    /// What each accepted blob holds.
+    pub blobs: Mutex<BTreeMap<u64, Vec<Digest>>>,
+    weakness: Option<Weakness>,
 }
 
 struct Slot {
@@ -52,19 +60,27 @@ struct Slot {
 }
 
 impl World {
-    /// Draws a chain, with one of three notices unless it may have `any_notice`.
-    pub fn draw(rng: &mut StdRng, any_notice: bool) -> Arc<Self> {
-        let slot_ms = *[4000, 12_000, 12_000, 30_000].choose(rng).unwrap();
-        let notice_ms = match any_notice {
+    /// Draws a chain for a history with these `faults`.
+    pub fn draw(rng: &mut StdRng, faults: Faults, weakness: Option<Weakness>) -> Arc<Self> {
+        let lengths = match faults {
+            Faults::All => [2000, 12_000, 30_000, 60_000],
+            _ => [4000, 12_000, 12_000, 30_000],
+        };
+        let slot_ms = *lengths.choose(rng).unwrap();
+        let stop = match faults == Faults::All && slot_ms > 2000 && rng.random() {
+            true => (rng.random_range(20 * 60_000..150 * 60_000) / slot_ms) as u32,
+            false => 0,
+        };
+        let notice_ms = match faults > Faults::OfDataDir {
             true => rng.random_range(1500..=slot_ms),
             false => *[1500, slot_ms * 2 / 3, slot_ms].choose(rng).unwrap(),
         };
-        let timing = Timing::new(slot_ms, slot_ms / 3, Some(notice_ms), 3600).unwrap();
+        let timing = Timing::new(slot_ms, (slot_ms / 3).max(1000), Some(notice_ms), 3600).unwrap();
         let network = Network { timing, ..NETWORK };
         let (chain, mut builder) = (Chain::of(network, None), 0);
         let outage = if rng.random_bool(0.2) { 10..60 } else { 0..0 };
-        let slots = Vec::from_iter((0..SLOTS).map(|slot| {
-            builder += u8::from(slot > 0 && rng.random_bool(0.3));
+        let slots = Vec::from_iter((0..SLOTS + stop).map(|slot| {
+            builder += u8::from(slot > 0 && rng.random_bool(0.3) && builder < u8::MAX);
             let start = chain.now() + timing.slot() * (slot + 1);
             let own = SlotBuilder { key: builder_key(builder).public(), ..testing::BUILDER };
             let info = SlotInfo { builder: own, timing, ..testing::slot(slot.into(), start) };
@@ -74,7 +90,18 @@ impl World {
         let queues = (0..=builder).map(|_| Queue::new(network.side, timing).into()).collect();
         let decided_after =
             timing.slot().mul_f64(*[0.3, 0.3, 0.9, 1.25, 3.25].choose(rng).unwrap());
-        Arc::new(Self { chain, network, slots, queues, decided_after, outage })
+        let blobs = Mutex::default();
+        Arc::new(Self {
+            chain,
+            network,
+            slots,
+            queues,
+            decided_after,
+            outage,
+            stop,
+            blobs,
+            weakness,
+        })
     }
 
     async fn until(&self, time: Time) {
@@ -93,7 +120,12 @@ impl World {
             }
             self.chain.announce(0);
             *self.chain.truth().slots.last_mut().unwrap() = slot.info.clone();
+            let digests =
+                slot.is_accepted.then(|| blob.iter().map(|payload| payload.digest).collect());
+            self.blobs.lock().extend(digests.map(|digests| (slot.info.slot, digests)));
             self.chain.decide(slot.is_accepted.then_some(blob));
+            let kept = self.network.timing.slots_in(self.network.timing.custody()) as u64;
+            self.chain.truth().custody.retain(|held, _| held + kept >= slot.info.slot);
         }
     }
 
@@ -105,7 +137,7 @@ impl World {
         notebook: Notebook,
     ) -> (Arc<Gateway>, JoinSet<()>) {
         let (timing, chain) = (self.network.timing, self.chain.clone());
-        let archive = Archive::new(store, self.network);
+        let archive = Archive::new(store, self.network).with_seed(self.chain.now().0 << 8);
         let ledger = Ledger::new(archive, NodeState::new(timing), chain.clone(), VOLUME_SLOTS);
         let (port, clock) =
             (Arc::new(OfferPort(self.clone(), number)), Arc::new(move || chain.now()));
@@ -162,7 +194,14 @@ impl Builders for OfferPort {
     ) -> Answer {
         sleep(Duration::from_millis(payload.digest.0[0].into())).await;
         let sender = Sender { gateway: Party::Key(self.key().0), client };
-        let offer = Offer { sender, start: Some(info.start), standing };
+        let mut offer = Offer { sender, start: Some(info.start), standing };
+        match self.0.weakness {
+            Some(Weakness::OffersNameNoPredecessor) => offer.standing.after = None,
+            Some(Weakness::OffersOutliveTheirWindow) => {
+                offer.start = Some(info.start + 3 * info.timing.slot())
+            }
+            _ => {}
+        }
         let mut queue = self.0.queues[usize::from(self.0.slots[info.slot as usize].builder)].lock();
         let queued =
             queue.offer(payload.id(), Some(payload.clone()), offer, Instant::now().into_std());

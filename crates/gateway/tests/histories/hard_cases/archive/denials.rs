@@ -1,7 +1,6 @@
 //! Ledgers that lose, or are made to lose, what was confirmed.
 
 use super::*;
-use crate::retrieval::archive::outcomes::Outcome;
 use crate::retrieval::index::Volume;
 use crate::retrieval::keeper::Keeper;
 use crate::retrieval::record::Record;
@@ -183,11 +182,12 @@ async fn a_false_record_that_is_replaced_before_any_check_denies_nothing() {
 #[tokio::test(start_paused = true)]
 async fn a_probe_that_was_never_written_denies_no_outcome() {
     let (world, shelf) = (World::new().await, Shelf::new());
-    let (running, id) = (world.start(&shelf, USUAL), batch().id());
-    let outcome = Outcome::Published(running.put(&batch()).await, world.chain.now());
-    Archive::new(shelf.clone(), NETWORK).put_outcome(id, 0, &outcome).await.unwrap();
-    assert_eq!(running.gateway.status(id).await, Ok(Some(outcome.into())));
-    shelf.spoil_sector(&format!("puts/published/{:02x}/{id}", id.digest.0[0]));
+    let (place, id) = (world.start(&shelf, USUAL).put(&batch()).await, batch().id());
+    sleep(SECOND).await;
+    shelf.remove_all("log/");
+    let running = world.start(&shelf, USUAL);
+    assert_eq!(running.gateway.status(id).await, Ok(Some(crate::PutStatus::Published(place))));
+    shelf.spoil_sector(&format!("payloads/{:02x}/{id}", id.digest.0[0]));
     *shelf.room.lock().unwrap() = Some(0);
     sleep(SECOND).await;
     shelf.remove_all("probes/");

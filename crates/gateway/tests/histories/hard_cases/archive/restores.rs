@@ -5,7 +5,6 @@ use larkspur_rollup::bundle::ENTRY_BYTES;
 use super::super::notes::world_and_files;
 use super::*;
 use crate::PutStatus;
-use crate::notebook::WayBack;
 
 fn later() -> Payload {
     Payload::new("a later batch".into())
@@ -13,21 +12,19 @@ fn later() -> Payload {
 
 #[tokio::test(start_paused = true)]
 async fn an_offer_made_just_after_a_backup_is_not_denied() {
-    for go_back in Memory::WAYS_BACK {
-        let (world, shelf, files) = world_and_files().await;
-        let running = world.start(&shelf, USUAL);
-        assert!(timeout(SECOND, running.put(&batch())).await.is_err());
-        let backup = files.copy();
-        assert!(timeout(SECOND, running.put(&later())).await.is_err());
-        drop(running);
-        go_back(&files, backup);
-        let running = world.start(&shelf, USUAL);
-        sleep(SECOND).await;
-        assert!(running.gateway.may_yet_publish(later().digest));
-        sleep(3 * SLOT).await;
-        assert_eq!(world.chain.truth().published[&later().digest], 1);
-        assert!(!running.gateway.may_yet_publish(NEVER_PUT));
-    }
+    let (world, shelf, files) = world_and_files().await;
+    let running = world.start(&shelf, USUAL);
+    assert!(timeout(SECOND, running.put(&batch())).await.is_err());
+    let backup = files.copy();
+    assert!(timeout(SECOND, running.put(&later())).await.is_err());
+    drop(running);
+    files.roll_back(backup);
+    let running = world.start(&shelf, USUAL);
+    sleep(SECOND).await;
+    assert!(running.gateway.may_yet_publish(later().digest));
+    sleep(3 * SLOT).await;
+    assert_eq!(world.chain.truth().published[&later().digest], 1);
+    assert!(!running.gateway.may_yet_publish(NEVER_PUT));
 }
 
 /// A backup that `is_torn` has copied the ledger later than the payloads and their receipts.
@@ -45,7 +42,7 @@ async fn a_restore_without_data_dir_loses_no_put_of_the_last_hour() {
         let objects = shelf.disk.lock().objects.clone();
         backup.extend(objects.into_iter().filter(|(name, _)| is_torn && *name > path("puts")));
         shelf.disk.lock().objects = backup;
-        files.restore(Default::default());
+        files.roll_back(Default::default());
         if restarts {
             world.start(&shelf, USUAL).put(&Payload::new("a third batch".into())).await;
             // That run did not get as far as this slot.
@@ -73,7 +70,7 @@ async fn only_own_namespaces_of_blobs_from_before_a_start_are_kept() {
         world.list(payload, 1).await;
     }
     drop(running);
-    files.restore(Default::default());
+    files.roll_back(Default::default());
     let running = world.start(&shelf, USUAL);
     sleep(3 * SLOT).await;
     running.gateway.keeper.recover_in(logged);
@@ -120,7 +117,8 @@ async fn the_longest_puts_outlast_snapshots_of_both_folders() {
 async fn a_lost_put_that_custodians_do_not_give_is_reported() {
     let (world, shelf, files) = world_and_files().await;
     world.start(&shelf, USUAL).put(&batch()).await;
-    ["blobs/", "kept/", "payloads/"].iter().for_each(|folder| shelf.remove_all(folder));
+    sleep(SECOND).await;
+    ["blobs/", "kept/", "log/", "payloads/"].iter().for_each(|folder| shelf.remove_all(folder));
     files.roll_back(Default::default());
     world.chain.truth().custody.clear();
     let running = world.start(&shelf, USUAL);
@@ -131,16 +129,7 @@ async fn a_lost_put_that_custodians_do_not_give_is_reported() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_put_that_backups_of_both_folders_lack_is_saved() {
-    go_back_with_both_folders(Memory::restore).await;
-}
-
-#[tokio::test(start_paused = true)]
 async fn a_put_that_snapshots_of_both_folders_lack_is_saved() {
-    go_back_with_both_folders(Memory::roll_back).await;
-}
-
-async fn go_back_with_both_folders(go_back: WayBack) {
     for is_control in [true, false] {
         let (world, shelf, files) = world_and_files().await;
         let running = world.start(&shelf, USUAL);
@@ -150,7 +139,7 @@ async fn go_back_with_both_folders(go_back: WayBack) {
         drop(running);
         shelf.disk.lock().objects = objects;
         if !is_control {
-            go_back(&files, notes);
+            files.roll_back(notes);
         }
         let running = world.start(&shelf, USUAL);
         sleep(OVER_AN_HOUR).await;
@@ -168,7 +157,7 @@ async fn a_backup_without_this_gateways_offers_loses_no_put_of_the_last_hour() {
         let backup = shelf.disk.lock().objects.clone();
         running.put(&later()).await;
         drop(running);
-        files.restore(Default::default());
+        files.roll_back(Default::default());
         sleep(5 * SLOT).await;
         if starts_early {
             shelf.disk.lock().objects.clear();
@@ -246,7 +235,7 @@ async fn an_outcome_without_its_payload_confirms_no_repeat() {
         sleep(3 * SLOT).await;
         drop(running);
         lost.iter().for_each(|folder| shelf.remove_all(folder));
-        files.restore(Default::default());
+        files.roll_back(Default::default());
         let running = world.start(&shelf, USUAL);
         running.gateway.put_durably(&client(0), later()).await.unwrap();
         let slot = loop {
@@ -269,7 +258,7 @@ async fn an_outcome_without_its_payload_is_reported() {
     sleep(OVER_AN_HOUR).await;
     drop(running);
     ["blobs/", "inventory/", "kept/"].iter().for_each(|folder| shelf.remove_all(folder));
-    files.restore(Default::default());
+    files.roll_back(Default::default());
     let running = world.start(&shelf, USUAL);
     sleep(RETENTION / 4).await;
     assert_eq!(running.gateway.keeper.status().damaged_slots, 1);
@@ -299,25 +288,22 @@ async fn a_repair_that_was_cut_short_denies_no_outcome() {
 
 #[tokio::test(start_paused = true)]
 async fn outcomes_from_before_an_upgrade_outlast_a_restore() {
-    for go_back in Memory::WAYS_BACK {
-        let (world, shelf, files) = world_and_files().await;
-        let running = world.start(&shelf, USUAL);
-        sleep(SLOT).await;
-        let backup = shelf.disk.lock().objects.clone();
-        running.queue(&batch()).await;
-        sleep(3 * SLOT).await;
-        let published = running.status(&batch()).await;
-        drop(running);
-        go_back(
-            &files,
-            files.copy().into_iter().filter(|(name, _)| !name.starts_with("outcomes")).collect(),
-        );
-        let upgraded = world.start(&shelf, USUAL);
-        sleep(2 * SLOT).await;
-        drop(upgraded);
-        shelf.disk.lock().objects = backup;
-        assert_eq!(world.start(&shelf, USUAL).status(&batch()).await, published);
-    }
+    let (world, shelf, files) = world_and_files().await;
+    let running = world.start(&shelf, USUAL);
+    sleep(SLOT).await;
+    let backup = shelf.disk.lock().objects.clone();
+    running.queue(&batch()).await;
+    sleep(3 * SLOT).await;
+    let published = running.status(&batch()).await;
+    drop(running);
+    files.roll_back(
+        files.copy().into_iter().filter(|(name, _)| !name.starts_with("outcomes")).collect(),
+    );
+    let upgraded = world.start(&shelf, USUAL);
+    sleep(2 * SLOT).await;
+    drop(upgraded);
+    shelf.disk.lock().objects = backup;
+    assert_eq!(world.start(&shelf, USUAL).status(&batch()).await, published);
 }
 
 #[tokio::test(start_paused = true)]

@@ -122,7 +122,7 @@ async fn a_narrow_uplink_is_not_forgotten() {
     let world = World::new().await;
     let (running, store) = start_distant(&world).await;
     *store.time_per_kb.lock().unwrap() = SECOND / 4;
-    let pace = crate::readiness::StorePace::default();
+    let pace = crate::store_pace::StorePace::default();
     pace.note_taken_on(20_000, USUAL.patience);
     pace.note_late();
     let story = async {
@@ -144,7 +144,7 @@ async fn a_narrow_uplink_makes_a_gateway_unready() {
     let payload = Payload::new(vec![1; 20_000].into());
     // Every write is within its own allowance, so only the probe's measure can show the fault.
     *store.time_per_kb.lock().unwrap() = SECOND / 4;
-    let pace = crate::readiness::StorePace::default();
+    let pace = crate::store_pace::StorePace::default();
     let archive = &running.gateway.ledger.archive;
     let story = async {
         pace.note_taken_on(payload.bytes.len(), USUAL.patience);

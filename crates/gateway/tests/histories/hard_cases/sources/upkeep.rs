@@ -8,7 +8,7 @@ const UNKNOWN: Commitment = Commitment::Keccak(NEVER_PUT);
 
 impl World {
     /// Starts a gateway with an honest `source`, and a client that gives old decisions.
-    pub(super) fn start_behind(
+    pub(in super::super) fn start_behind(
         &self,
         source: &Running,
         shelf: &Arc<Shelf>,
@@ -180,7 +180,9 @@ async fn an_object_of_every_kind_is_mended_or_reported() {
         Vec::from_iter(shelf.disk.lock().objects.keys().map(|it| it[path("").len()..].to_owned()));
     let mut kinds =
         std::collections::BTreeMap::from_iter(names.iter().rev().map(|it| (kind_of(it), it)));
-    kinds.retain(|kind, _| !["once", "probes", "puts/offered"].contains(&&kind[..]));
+    kinds.retain(|kind, _| !["once", "probes"].contains(&&kind[..]));
+    // A checkpoint makes up for a batch, and these spools have ended. `put_log` strikes both kinds.
+    kinds.retain(|kind, _| !kind.starts_with("log") && !kind.starts_with("spool"));
     assert!(kinds.len() >= 20, "set-up: {kinds:?}");
     sleep(OVER_AN_HOUR).await;
     let mut neglected = Vec::new();

@@ -9,8 +9,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::repeats::REPEATS_WITHIN;
 use crate::retrieval::archive::Archive;
+use crate::sight::REPEATS_WITHIN;
 
 /// About how many requests to the store follow each other between a decision and a confirmation.
 const REQUESTS_IN_A_ROW: u32 = 12;

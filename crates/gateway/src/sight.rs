@@ -4,21 +4,22 @@
 //! waits for it, and passes it over only once the ledger has gone on growing without it. So an outage
 //! never leads to a second copy, and one lost blob does not stop all puts.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::sync::atomic::Ordering;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
-use larkspur_rollup::bundle::{Digest, Payload};
+use larkspur_rollup::bundle::Payload;
 use larkspur_rollup::commitment::Place;
 use larkspur_rollup::namespace::PutId;
+use larkspur_wire::{Time, Timing};
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::gateway::Gateway;
-use crate::outbox::Stage;
-use crate::quota::Bill;
+use crate::clock::Clock;
 use crate::refusal::PutRefusal;
-use crate::retrieval::archive::ArchiveError;
-use crate::ticket::Ticket;
+use crate::retrieval::keeper::Keeper;
+use crate::retrieval::ledger::Ledger;
 
 /// How old a blob may be, for a put of a payload that it holds to be confirmed from it. Gateways on
 /// other archives then have the other half of its hour to get that payload.
@@ -31,8 +32,10 @@ const FIRST_DECISION_SLOTS: u32 = 2;
 const GAP_OUTGROWN_AFTER: Duration = Duration::from_secs(10);
 /// How many records are read or made side by side, in about the time of one.
 const FEW_RECORDS: u64 = 16;
-/// How long a put with no trail waits for records from before the last half hour.
+/// How long a durable put waits for records from before the last half hour.
 const OLD_RECORDS_WAIT: Duration = Duration::from_mins(5);
+/// By how many slots the ledger may lag the decisions.
+const LEDGER_LAG_SLOTS: u32 = 2;
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 
 /// The slots that hold puts up.
@@ -50,12 +53,33 @@ pub(crate) struct Obstacles {
     unreadable: BTreeMap<u64, Instant>,
 }
 
-impl Gateway {
+/// How much of the recent past a gateway's puts can see.
+pub(crate) struct Sight {
+    ledger: Arc<Ledger>,
+    keeper: Arc<Keeper>,
+    clock: Clock,
+    timing: Timing,
+    /// A put's timeout.
+    patience: Duration,
+    pub obstacles: Mutex<Obstacles>,
+    /// Whether the last probe of `data_dir` has failed.
+    pub are_notes_failing: AtomicBool,
+    /// How many of the latest blobs in a row a probe could not read.
+    pub unread_blobs: AtomicUsize,
+}
+
+impl Sight {
+    pub fn new(ledger: Arc<Ledger>, keeper: Arc<Keeper>, clock: Clock, patience: Duration) -> Self {
+        let (timing, (obstacles, are_notes_failing, unread_blobs)) =
+            (ledger.timing(), Default::default());
+        Self { ledger, keeper, clock, timing, patience, obstacles, are_notes_failing, unread_blobs }
+    }
+
     /// Whether the ledger shows the last half hour up to the slot `last`, but for what is passed over.
     /// With no `last`, no decision has come.
-    pub(crate) fn sees_up_to(&self, last: Option<u64>) -> bool {
+    pub fn sees_up_to(&self, last: Option<u64>) -> bool {
         let announced =
-            self.state.read(|snapshot| snapshot.schedule.slots.keys().next_back().copied());
+            self.ledger.state.read(|snapshot| snapshot.schedule.slots.keys().next_back().copied());
         if announced.is_some() {
             self.obstacles.lock().joined.get_or_insert_with(Instant::now);
         }
@@ -78,13 +102,13 @@ impl Gateway {
     }
 
     fn has_just_joined(&self) -> bool {
-        let wait = FIRST_DECISION_SLOTS * self.network.timing.slot();
+        let wait = FIRST_DECISION_SLOTS * self.timing.slot();
         self.obstacles.lock().joined.is_none_or(|joined| joined.elapsed() < wait)
     }
 
     /// Whether a client that gives a new gateway the old decisions, oldest first, seems to have more.
     fn is_being_told_the_past(&self) -> bool {
-        let undecided = self.state.read(|snapshot| {
+        let undecided = self.ledger.state.read(|snapshot| {
             let decided = snapshot.decisions.latest()?.info.slot;
             Some(snapshot.schedule.slots.range(decided.checked_add(1)?..).take(2).count())
         });
@@ -94,7 +118,7 @@ impl Gateway {
     }
 
     /// Whether puts wait for more records than can be had in a moment.
-    pub(crate) fn lacks_many_records(&self) -> bool {
+    pub fn lacks_many_records(&self) -> bool {
         let decided = self.ledger.latest_decided();
         let unseen = match decided {
             Some(last) => {
@@ -102,8 +126,10 @@ impl Gateway {
                 runs.iter().map(|(first, last)| (last - first).saturating_add(1)).sum()
             }
             None => {
-                let announced =
-                    self.state.read(|snapshot| snapshot.schedule.slots.keys().next_back().copied());
+                let announced = self
+                    .ledger
+                    .state
+                    .read(|snapshot| snapshot.schedule.slots.keys().next_back().copied());
                 announced.unwrap_or(u64::MAX).saturating_sub(self.ledger.known_origin())
             }
         };
@@ -111,7 +137,7 @@ impl Gateway {
     }
 
     /// Keeps track of the obstacles while no put does, so that a put need not wait for an old one.
-    pub(crate) fn watch_obstacles(&self) {
+    pub fn watch_obstacles(&self) {
         if !self.lacks_many_records() {
             self.obstacles.lock().caught_up = Some(Instant::now());
         }
@@ -123,15 +149,39 @@ impl Gateway {
         unreadable.retain(|_, since| is_sound && since.elapsed() < 2 * REPEATS_WITHIN);
     }
 
-    /// Waits for the ledger to show every slot since `ticket` came, if that is longer ago than
-    /// [`Self::find_copy`] waits for. A durable put whose trail is lost may be in any of them.
-    pub(crate) async fn see_back_to(&self, ticket: &Ticket) {
-        let Some(time) = ticket.time() else { return };
-        let age = || (self.clock)().since(time);
+    /// Reads a little of each new blob, until it is dropped. That the ledger grows does not show that
+    /// reads work, since another gateway on the archive may write the records.
+    pub async fn probe_reads(&self) {
+        let mut last = None;
+        loop {
+            let changes = self.keeper.ledger_changes();
+            if let Some((slot, is_read)) = self.keeper.probe_read(last).await {
+                let unread =
+                    if is_read { 0 } else { self.unread_blobs.load(Ordering::Relaxed) + 1 };
+                self.unread_blobs.store(unread, Ordering::Relaxed);
+                last = Some(slot);
+            }
+            changes.await;
+        }
+    }
+
+    /// Whether the ledger keeps up with the decisions.
+    pub fn is_ledger_current(&self) -> bool {
+        let decided =
+            self.ledger.state.read(|snapshot| Some(snapshot.decisions.latest()?.info.start));
+        decided.zip(self.keeper.head()).is_some_and(|(decided, (_, start, _))| {
+            decided.since(start) < LEDGER_LAG_SLOTS * self.timing.slot()
+        })
+    }
+
+    /// Waits for the ledger to show every slot since a durable put `came`, if that is longer ago than
+    /// [`Self::find_copy`] waits for. A restore may have lost the window in which it was published.
+    pub async fn see_back_to(&self, came: Time) {
+        let age = || (self.clock)().since(came);
         if age() < REPEATS_WITHIN {
             return;
         }
-        self.state.wait_for(|snapshot| snapshot.decisions.latest().map(drop)).await;
+        self.ledger.state.wait_for(|snapshot| snapshot.decisions.latest().map(drop)).await;
         let give_up = Instant::now() + OLD_RECORDS_WAIT;
         let is_seen =
             |last| self.sees_up_to(Some(last)) && self.keeper.unseen_runs(last, age()).is_empty();
@@ -140,8 +190,9 @@ impl Gateway {
         }
     }
 
-    /// Waits until the ledger lists `id`, or shows all that has been decided so far. Gives the slot that lists it.
-    pub(crate) async fn find_copy(&self, id: PutId) -> Option<u64> {
+    /// Waits until the ledger shows all that has been decided so far. Gives the recent slot that
+    /// lists `id`, from `first_slot` on, with its start.
+    pub async fn find_copy(&self, id: PutId, first_slot: u64) -> Option<(u64, Time)> {
         let mut last = None;
         loop {
             let changes = self.keeper.ledger_changes();
@@ -150,97 +201,72 @@ impl Gateway {
                 last = self.ledger.latest_decided();
             }
             if self.sees_up_to(last)
-                && let Ok(slot) = self.known_copy(id, last).await
+                && let Ok(copy) = self.known_copy(id, first_slot, last).await
             {
-                return slot;
+                return copy;
             }
             _ = timeout(RETRY_AFTER, changes).await;
         }
     }
 
-    /// The recent slot that lists `id`, by the ledger as it is known now. If that does not reach the
-    /// slot `last` whole, the archive says whether a gateway on it has confirmed the put.
-    pub(crate) async fn known_copy(
+    /// The same by the ledger as it is known now. If that does not reach the slot `last` whole, the
+    /// archive says whether a gateway on it has confirmed the put.
+    pub async fn known_copy(
         &self,
         id: PutId,
+        first_slot: u64,
         last: Option<u64>,
-    ) -> Result<Option<u64>, PutRefusal> {
+    ) -> Result<Option<(u64, Time)>, PutRefusal> {
         let is_whole =
             last.is_some_and(|last| self.keeper.unseen_runs(last, REPEATS_WITHIN).is_empty());
-        let listed = self.keeper.recent_listing(id, REPEATS_WITHIN, &BTreeSet::new());
+        let listed = self.listed_copy(id, first_slot);
         if is_whole || listed.is_some() {
             return Ok(listed);
         }
         let (archived, now) = (self.keeper.archived_listing(id).await?, (self.clock)());
-        let age = REPEATS_WITHIN.min(self.network.timing.custody());
-        Ok(archived.filter(|(_, start)| now.since(*start) < age).map(|(slot, _)| slot))
+        let age = REPEATS_WITHIN.min(self.timing.custody());
+        Ok(archived.filter(|(slot, start)| *slot >= first_slot && now.since(*start) < age))
     }
 
-    /// Opens `bill` for a payload that a blob lists already, unless the archive has it. It is then free.
-    pub(crate) async fn open_unless_archived(
-        &self,
-        bill: &Bill,
-        digest: Digest,
-    ) -> Result<(), PutRefusal> {
-        if matches!(bill, Bill::Free) {
-            return Ok(());
-        }
-        match self.keeper.confirmed_slot(digest).await {
-            Ok(None) => bill.open().await,
-            Ok(Some(_)) | Err(ArchiveError::Damaged | ArchiveError::Unreadable) => Ok(()),
-            Err(error) => Err(error.into()),
-        }
+    /// The same by the records that are in memory.
+    pub fn listed_copy(&self, id: PutId, first_slot: u64) -> Option<(u64, Time)> {
+        self.keeper.recent_listing(id, REPEATS_WITHIN, first_slot)
     }
 
-    /// Waits for the ledger to settle `slot`, and confirms `payload` from it. The error is the last
-    /// slot that is thereby done with. `is_queued` says that the payload is a durable put's.
-    pub(crate) async fn read_back(
-        &self,
-        slot: u64,
-        payload: &Payload,
-        is_queued: bool,
-    ) -> Result<Place, u64> {
-        let (id, mut is_listed) = (payload.id(), false);
-        let confirm = async {
-            if is_queued && self.keeper.comes_to_list(id, slot).await {
-                is_listed = true;
-                self.outbox.lock().advance(id, Stage::Listed);
-            }
-            self.keeper.confirm(slot, payload).await
-        };
-        let outcome = tokio::select! {
+    /// Waits for the ledger to settle `slot`, and confirms the `payload` of an ordinary put from it.
+    pub async fn read_back(&self, slot: u64, payload: &Payload) -> Option<Place> {
+        tokio::select! {
             biased;
-            outcome = confirm => outcome,
-            () = self.is_given_up(slot, id, is_queued) => Err(slot),
-        };
-        if outcome.is_err() && is_listed {
-            self.outbox.lock().advance(id, Stage::Queued);
+            place = self.keeper.confirm(slot, payload) => place.ok(),
+            () = self.is_given_up(slot, payload.id()) => None,
         }
-        outcome
     }
 
-    /// Returns if the custody of `slot` ends. For a put whose client waits, it also returns once that
-    /// slot alone has been unreadable for a whole timeout, since a second copy is then better than none.
-    async fn is_given_up(&self, slot: u64, id: PutId, is_queued: bool) {
+    /// Returns when the custody of `slot` has ended.
+    pub async fn outlast_custody(&self, slot: u64) {
         while !self.keeper.is_past_confirming(slot) {
-            sleep(self.network.timing.slot()).await;
+            sleep(self.timing.slot()).await;
+        }
+    }
+
+    /// The same, but it also returns once that slot alone has been unreadable for a whole timeout.
+    /// For a put whose client waits, a second copy is then better than none.
+    async fn is_given_up(&self, slot: u64, id: PutId) {
+        while !self.keeper.is_past_confirming(slot) {
+            sleep(self.timing.slot()).await;
             let is_passed = self.keeper.head().is_some_and(|(head, ..)| head > slot);
             let is_own_fault = self.ledger.archive.has_failed_lately()
                 || self.keeper.has_read(slot, id)
-                || self.cannot_take_notes()
+                || self.are_notes_failing.load(Ordering::Relaxed)
                 || self.unread_blobs.load(Ordering::Relaxed) > 0;
             if !is_passed || is_own_fault || !self.is_ledger_current() {
                 self.obstacles.lock().unreadable.remove(&slot);
                 continue;
             }
             let since = *self.obstacles.lock().unreadable.entry(slot).or_insert_with(Instant::now);
-            if !is_queued
-                && since.elapsed() >= self.admission.patience
-                && self
-                    .keeper
-                    .confirmed_slot(id.digest)
-                    .await
-                    .is_ok_and(|archived| archived != Some(slot))
+            let archived = || self.keeper.confirmed_slot(id.digest);
+            if since.elapsed() >= self.patience
+                && archived().await.is_ok_and(|own| own != Some(slot))
             {
                 return;
             }
