@@ -18,3 +18,10 @@
 Both leave `puts/published` with slot s and `puts/failed` with the bare cause, and no file in `data_dir`. The ledger is the same, since a failed put is in no blob. An object's time is no part of it, and no copy keeps that.
 So every later version gives both one answer. History 1 needs `published`, which its client has been told and which is final. History 2 needs anything else. The migration keeps `published`, which is what both released versions said in both, and is true of the bytes.
 Puts under the log are not affected, and nor are failures under 4bc85499, which name the slot.
+
+## An independent check
+
+This judgement is model-labelled, and was made by reading.
+
+**It stands,** and the marked test lies inside it. One step is too strong: a live archive has its objects' times, and `rsync -a` keeps them, so a migration could order the two outcomes there.
+But `aws s3 sync` does not keep them, and nothing shows which kind of copy an archive has been through. So no design is right for every archive.

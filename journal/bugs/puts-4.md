@@ -17,3 +17,11 @@
 **Proof that no design avoids it.** Take a client that has X queued behind A at gateway G, and a second gateway H that shares nothing with G but the chain. Somebody puts X at H, while G cannot reach any builder.
 To H and to the builders this history is the same as one in which G has no put at all, and there H must publish X. So X is listed in the namespace before A. No later act can unlist it.
 G could publish X a second time after A, and report that copy. That was weighed with the log of puts, and rejected: followers of the namespace would still see X first, and would now see it twice.
+
+## An independent check
+
+This judgement is model-labelled, and was made by reading.
+
+**It stands in part:** if G can reach no builder, no design keeps X from being listed before A.
+
+The marked test lies outside. Both of its gateways reach the builder, which has both offers and could hold X back. That this could be abused is a reason against it, and no proof. The test would lie inside if G were cut off until H's put is confirmed.
