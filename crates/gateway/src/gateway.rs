@@ -13,13 +13,13 @@ use tokio::sync::{Notify, RwLock};
 use tokio::time::Instant;
 
 use crate::admission::Admission;
-use crate::clock::Clock;
 use crate::memory::Memory;
 use crate::offer::Builders;
 use crate::order::Lines;
 use crate::puts::jobs::{Arrivals, Jobs};
 use crate::puts::log::Log;
 use crate::puts::spool::Spools;
+use crate::retrieval::clock::Clock;
 use crate::retrieval::finder::Finder;
 use crate::retrieval::keeper::Keeper;
 use crate::retrieval::ledger::Ledger;
@@ -98,7 +98,7 @@ impl Gateway {
             network,
             state,
             started: (clock(), Instant::now()),
-            finder: Finder::new(ledger.clone(), keeper.clone(), clock.clone(), &memory),
+            finder: Finder::new(ledger.clone(), keeper.clone(), clock.clone(), memory.gets.clone()),
             admission: Admission::new(side, slot, patience, &memory),
             sight: Sight::new(ledger.clone(), keeper.clone(), clock.clone(), patience),
             log: Log::new(ledger.clone(), builders.key()),

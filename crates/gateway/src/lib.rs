@@ -15,7 +15,6 @@
 
 mod admission;
 mod backlogs;
-mod clock;
 mod config;
 mod gateway;
 mod memory;
@@ -31,7 +30,6 @@ mod sight;
 mod store_pace;
 
 pub use self::admission::Client;
-use self::clock::Clock;
 pub use self::config::ArchiveConfig;
 pub use self::gateway::Gateway;
 pub use self::memory::Memory;
@@ -41,9 +39,6 @@ pub use self::quota::Quota;
 pub use self::readiness::Hindrance;
 pub use self::refusal::PutRefusal;
 pub use self::retrieval::custodians::read_from_custodians;
-
-/// The longest that a chain may take to decide a slot, for puts and gets to follow it.
-const FINALITY_MAX: std::time::Duration = std::time::Duration::from_mins(30);
 
 /// A put's timeout, unless the operator sets another.
 pub const DEFAULT_PATIENCE: std::time::Duration = std::time::Duration::from_secs(64);

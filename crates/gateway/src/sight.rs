@@ -16,8 +16,8 @@ use larkspur_wire::{Time, Timing};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::clock::Clock;
 use crate::refusal::PutRefusal;
+use crate::retrieval::clock::Clock;
 use crate::retrieval::keeper::Keeper;
 use crate::retrieval::ledger::Ledger;
 

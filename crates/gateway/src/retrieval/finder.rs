@@ -28,6 +28,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use larkspur_builder::hash_payload;
 use larkspur_grid::{Inclusion, Side};
 use larkspur_http::Party;
+use larkspur_http::budget::Allowance;
 use larkspur_http::ration::{Claim, Ration};
 use larkspur_rollup::bundle::{Digest, Payload};
 use larkspur_rollup::commitment::{Commitment, Place};
@@ -42,6 +43,7 @@ pub use self::listings::SlotListing;
 pub use self::refusal::GetRefusal;
 use self::refusal::completeness;
 use super::archive::{ArchiveError, Receipt};
+use super::clock::Clock;
 use super::custodians::READS_MAX;
 use super::horizon::Horizon;
 use super::index::Volume;
@@ -49,9 +51,9 @@ use super::keeper::Keeper;
 use super::ledger::Ledger;
 use super::record::{Evidence, Listing, Record};
 use super::shared_work::SharedWork;
-use crate::memory::Memory;
-use crate::{Clock, FINALITY_MAX};
 
+/// The longest that a get waits for the chain to decide a slot.
+const FINALITY_MAX: Duration = Duration::from_mins(30);
 /// The memory for payloads that are being read or sent: three whole blobs of the full size, and small
 /// ones beside them. A larger grid has more in proportion.
 const MEMORY_BYTES_MAX: usize = 112 << 20;
@@ -109,11 +111,11 @@ pub struct Finder {
 
 impl Finder {
     /// A finder that searches `ledger`, and has `keeper` fetch what the archive lacks.
-    pub fn new(ledger: Arc<Ledger>, keeper: Arc<Keeper>, clock: Clock, memory: &Memory) -> Self {
+    pub fn new(ledger: Arc<Ledger>, keeper: Arc<Keeper>, clock: Clock, memory: Allowance) -> Self {
         let scale =
             ledger.archive.network.side.capacity_bytes().div_ceil(Side::FULL.capacity_bytes());
         let memory = Ration::new("bytes of unread answers", scale * MEMORY_BYTES_MAX, 2.0)
-            .within(Some(memory.gets.clone()));
+            .within(Some(memory));
         let [readers, volumes] =
             [READS_MAX, VOLUMES_AT_ONCE as usize].map(|count| Ration::new("reads", count, 1.0));
         Self {

@@ -19,7 +19,7 @@ use larkspur_wire::Time;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::catalogue::Catalogue;
-use crate::Clock;
+use super::clock::Clock;
 
 /// What one get has learnt of its horizon so far.
 pub(super) struct Horizon<'a> {

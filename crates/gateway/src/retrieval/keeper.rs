@@ -29,13 +29,13 @@ pub(crate) use self::puts::SlotRecord;
 use self::recovery::Recovery;
 use super::archive::Receipt;
 use super::blob::Blob;
+use super::clock::Clock;
 use super::custodians::ReadClass;
 use super::ledger::{IdentityError, Ledger};
 use super::migration;
 use super::receipts::Receipts;
 use super::record::Record;
 use super::wanted::Wanted;
-use crate::Clock;
 
 /// The pause after each slot of a round, and before anything that has failed is tried again.
 const PAUSE: Duration = Duration::from_secs(1);

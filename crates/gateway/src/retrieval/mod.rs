@@ -6,6 +6,7 @@
 //!
 //! | Module | What it does |
 //! |---|---|
+//! | `clock` | is the wall clock, which tests replace |
 //! | `shared_work` | lets callers share one read |
 //! | `own` | names the namespace of an archive's own puts |
 //! | `informants` | chooses among the lists of peers |
@@ -29,6 +30,7 @@
 pub mod archive;
 mod blob;
 mod catalogue;
+pub(crate) mod clock;
 pub mod custodians;
 pub mod finder;
 // They put faults between the private parts, so they are compiled into the crate.
