@@ -6,6 +6,8 @@
 
 **Open.** Such an archive has the same objects as a live backup that lacks the payload, so no fix was found. To undo archive-27 would hide lost data, which is worse than a repeated alarm.
 
+**Proof that no design avoids it.** In run A the operator gave the slot up under bb811bb2, by removing its receipts. In run B a backup of the live archive copied the put's outcome, and missed the slot's objects and receipts, and `data_dir` was lost or as in A. bb811bb2 recorded nothing of a removal, so the upgraded gateway finds the same objects in both. To keep silent hides a lost put in B, so A must raise the alarm too, until the operator says again that the slot is given up. To ask at the upgrade would only move that step.
+
 **Test.** `a_slot_that_was_given_up_before_an_upgrade_stays_so`, which is marked. Its control gives the slot up again.
 
 **Found by.** A tester, on real processes.
