@@ -41,6 +41,7 @@ impl Life {
 pub(super) struct Given {
     pub slot: Decimal<u64>,
     /// The process that got it, or none if the client does not know that.
+    #[serde(deserialize_with = "Option::deserialize")]
     pub life: Option<Life>,
 }
 
@@ -93,6 +94,12 @@ mod tests {
                 _ => panic!("the slot is passed on once"),
             }
         })
+    }
+
+    #[test]
+    fn a_life_may_be_null_but_not_left_out() {
+        let is_taken = |json| serde_json::from_str::<Given>(json).is_ok();
+        assert_eq!([r#"{"slot":"0","life":null}"#, r#"{"slot":"0"}"#].map(is_taken), [true, false]);
     }
 
     #[test]
