@@ -119,7 +119,10 @@ pub fn chain_frames(input: &[u8]) {
     let decode = |frame: &[u8]| frames::slots(&mut SlotCodec::default(), &mut Cursor::new(frame));
     if let Ok(slots) = decode(input) {
         let (mut again, mut codec) = (Vec::new(), SlotCodec::default());
-        slots.iter().for_each(|info| codec.encode(&mut again, info));
+        for (info, is_given) in &slots {
+            codec.encode(&mut again, info);
+            again.push((*is_given).into());
+        }
         assert_eq!(decode(&again), Ok(slots));
     }
 }

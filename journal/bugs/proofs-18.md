@@ -5,10 +5,10 @@ It came with the fix of [proofs-5](proofs-5.md).
 
 **Cause.** Those archives never had the table's columns. The gateway took "no decision yet" for "too late".
 
-**Fix.** It answers 503 until no decision on that slot can come. `larkspurd verify --place-only` takes a proof without the table, and says only that the blob has those bytes, which is all that such a proof ever showed.
+**Fix.** It answers 503 until no decision on that slot can come. `larkspurd verify` checks all the rest of a proof without the table, and then refuses it as `no_table`, with the words that the blob has those bytes. That is all that such a proof ever showed. An option that made this a success, `--place-only`, has been deleted.
 
 **Test.** `tests/operator_cases/proof_from_the_archive.py`.
 
-**Cost.** A whole proof of such a put cannot be made, since nobody has the columns. The light client, the page and the example have no such option.
+**Cost.** A whole proof of such a put cannot be made, since nobody has the columns. So no checker accepts one, which is a case of [the limit on old evidence](archive-14.md).
 
 **Found by.** A tester.

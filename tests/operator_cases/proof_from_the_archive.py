@@ -63,5 +63,6 @@ fleet.chain.add = lambda _: None
 check(verify("whole")[:2] == (200, 0), "its proof holds")
 check(verify("damaged", f"blobs/{slot}/0")[0] == 503, "an archive that has lost the table gives no lesser proof")
 status, ended, said = verify("earlier", f"blobs/{slot}/0", f"kept/{slot}/table")
-check((status, ended) == (200, 1) and "no_table" in said, f"one that never had it shows the place alone: {said}")
+shows_place = "no_table" in said and "the bytes are at this offset" in said
+check((status, ended) == (200, 1) and shows_place, f"one that never had it shows the place alone: {said}")
 passed()

@@ -5,7 +5,7 @@ import os
 from harness import call, check, need, passed, run, wait_for
 
 need("anvil", modules=["Crypto"])
-from signing_fleet import SigningFleet
+from signing_fleet import SigningFleet, slot_of
 
 net = SigningFleet()
 payload = os.urandom(3000)
@@ -23,4 +23,11 @@ repeated = net.relay(net.put(payload))
 status, answer = call(net.port, "/put?namespace=again", payload)[:2]
 check(status == 200 and net.relay(f"0x{answer.hex()}").returncode == 0, "a put into another namespace settles")
 check(repeated.returncode == 0, "the repeated put settles")
+
+# Another tool can deploy a contract that `deploy` would refuse.
+net.contract = net.evm.deploy(net.served("terms/1")["encoding"])
+old = net.put(payload)
+check(net.relay(old).returncode == 1, "that contract cannot take the repeat")
+status, answer = call(net.port, f"/put?after={slot_of(old)}", payload)[:2]
+check(status == 200 and net.relay(f"0x{answer.hex()}").returncode == 0, "but it takes a fresh copy")
 passed()

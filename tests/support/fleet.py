@@ -36,7 +36,7 @@ class Member:
     def adopt_archive(self):
         """Gives a gateway's archive its identity before the first start, as its operator would."""
         config = folder / f"{self.name}.toml"
-        if self.adopts_archive and (self.command == "gateway" or "enabled = true" in config.read_text()):
+        if self.adopts_archive and (self.command == "gateway" or b"enabled = true" in config.read_bytes()):
             self.adopts_archive = False
             run("adopt-archive", "--config", config.name)
 
