@@ -23,6 +23,8 @@ since changed, which [Plain names](names.md) translates.
 - [The erasure code: our own Reed-Solomon over GF(2^16)](erasure-code.md)
 - [The commitment: Merkle trees and fingerprints](commitment.md)
 - [The commitment's speed, beside three other libraries](commitment-speed.md)
+- [Shallow queues and policers](shallow-queues.md)
+- [Probing the path with the longest datagram](path-probes.md)
 
 ## Reaching a verdict
 
@@ -52,6 +54,8 @@ since changed, which [Plain names](names.md) translates.
 - [Fencing: peers name the one run that may act](claims.md)
 - [Defaults that refuse](safe-defaults.md)
 - [A node that cannot know abstains](abstaining.md)
+- [Deleting the ground `silence`](silence-deleted.md)
+- [The consensus client is the fence](fence.md)
 
 ## Who is heard
 
@@ -59,6 +63,7 @@ since changed, which [Plain names](names.md) translates.
 - [A hostile datagram costs less to drop than to send](cheap-to-drop.md)
 - [A node names its own address](addresses.md)
 - [One identity key, and a MAC key for each chain, direction and slot](mac-keys.md)
+- [Source addresses, a node's own address, and firewalls](hosts-and-firewalls.md)
 
 ## Keeping and reading the hour
 
@@ -68,6 +73,7 @@ since changed, which [Plain names](names.md) translates.
 - [Ready means restored, and nothing that a node is told deletes custody](restoring-custody.md)
 - [Reads: small trials, and no unit asked twice](reads.md)
 - [A smaller archive: what went, and what had to stay](a-smaller-archive.md)
+- [Two signals in place of one](readiness.md)
 
 ## Rollups and operators
 
@@ -107,6 +113,10 @@ since changed, which [Plain names](names.md) translates.
 - [The chain names the protocol's version](versions.md)
 - [Keys under a password, and running what is in deploy/](keys-and-deployment.md)
 - [A reader of the manual](a-reader-of-the-manual.md): an independent check, from the manual alone
+- [One log of puts, and a status that follows from the ledger](a-log-of-puts.md)
+- [An archive finds its own puts, and only a command names it](restores-without-guesses.md)
+- [The contract keeps every unexpired term](every-unexpired-term.md)
+- [One call decides whether a Nitro batch is invalid](nitro-validator.md)
 
 ## Speed
 
@@ -126,6 +136,7 @@ since changed, which [Plain names](names.md) translates.
 - [Streams on many machines](streams-on-many-machines.md): the full size on 393 real hosts
 - [The last run on many machines](the-last-run-on-many-machines.md)
 - [A devnet that keeps the simulator's times](a-devnet-that-keeps-time.md), and [what a nearly empty blob costs](short-columns.md)
+- [Where the time goes](where-the-time-goes.md)
 
 ## Adoption by a chain
 

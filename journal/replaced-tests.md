@@ -646,3 +646,46 @@ An independent check read every change to an existing test. Its judgements are m
 | The relay's model of the chain, the gateway's `Shelf`, the set-up in `gateways.test.ts`, and the other tests that lost a mark | As strict. |
 
 `restart_after_damage` failed once in CI, in its set-up. The node still had a band in memory, and rightly made the blob anew from that. With a read just before the damage, the old form failed three runs of three. The set-up now damages the files again until the damage lasts, and passed all three. Its demands are unchanged.
+
+## Since 4bc85499: trusted silence, readiness and the proof checkers
+
+An independent check read every change to an existing test. Its judgements are model-labelled, and rest on no run.
+
+| Test | How its successor compares |
+|---|---|
+| Every scenario in the mode `trust` | **Weaker.** Each still runs on default settings, and those that had debug assertions in either mode have them now. But none runs on 50 Mbit/s downlinks unless it says so, and three floods no longer fill their links. |
+| `eclipse`, `attack-stall`, and the scenarios that had to fail in `trust` | As strict. Their expectations on default settings are unchanged. |
+| The lab's `attacks`, `restored`, `simulator` and `planted_bugs`, in general | Same demands, now on default settings and 250 Mbit/s. Stricter for streams, and weaker for narrow downlinks. |
+| `crowded_liar_keeps_its_own_expectations`, `nodes_on_crowded_hosts_are_on_time_...` | **Weaker.** Their racks take 30,000 and 25,000 packets a second, for 25,000 and 20,000. The marked twin may now also miss members. |
+| `most_other_nodes_are_on_time_on_rough_links` | **Weaker.** Its successor demands 99% of samples, and no verdict. The marked twin lost its colluders. |
+| `a_partition_that_heals_...`, `colluders_who_answer_late_...` | **Weaker** for other nodes, which must be on time only against a third, and else have their samples. As strict for members. |
+| `false_denial_stops_a_full_blob_where_silence_is_trusted`, the trusting twins of the swarm and of determinism, `a_network_that_trusts_silence_has_no_streams`, `thin_view_trusting_silence` | Gone with the feature. Their default twins are unchanged. |
+| `an_eclipse_fools_its_victim_only_...`, `narrow_links_excuse_no_miss`, the planted bugs of `confirmed` and `grounded` | As strict. |
+| `verdict`'s `rules/{limit,pings,window,witness,timetable,listener}`, and the window's parts of `bounds`, `reach` and `timing` | As strict. They tested deleted code, and what they said of findings, classes and premises has moved. The count's bounds are unchanged. |
+| `verdict/extremes` | As strict, for the count. |
+| `verdict/histories` | Stricter for the count, which has seven planted bugs of its own and honest controls. The link's model went with the window. |
+| `before_the_lease`, `home_link`, `fooled/silence_off` | As strict. Their worst case is that no honest peer is heard, which `a_member_that_hears_no_honest_peer_is_not_fooled` plays. |
+| `fooled::*` | Stricter, since colluders now say "yes" to every poll. The milder twins are gone, and two stories show that a listener can pass. |
+| `roll_call/{witnesses,outsiders,silence_off,saved_up,misled}` | As strict, in `answering`, `classes`, `restored` and `misled`. |
+| `after_an_upset`, `honest_slots`, `upset_link`'s two passing stories, the bursts of `fooled::links`, `real_link`'s honest cases | **Weaker.** All peers answer, where 60% kept silent. No story has both an upset and a stream. |
+| `a_member_whose_view_is_too_thin_...` | As strict, in a view that is too thin on default settings. |
+| `available_is_not_written_late_...`, `clock_steps`' witness, `budgets`, `mischief`, `addresses`, `stakes`, `custody/vouching` | As strict, less the deleted messages. |
+| `store/hostile`, the node's `flood` | As strict. All 24 seeds now play what remains. |
+| `settling::assert_stay_ready`, the judge of `store/histories` | **Weaker** for getting ready, since unsure slots are ignored. The judge's "is ready without" is stricter. |
+| `replace_disks`, `five_new_disks_...`, `new_disks_wait_for_...`, `rebuild_from_rows` | As strict for the manual's condition of 200 and no unsure slot. **Weaker** for 200 alone, which no longer covers rejected blobs. |
+| The tests of custody-3, -78, -89, -90, -96, -97 and open-27 | Stricter, since they must now pass. Those of custody-89 and -90 allow unsure slots, and open-27's runs 1.5 s longer. |
+| `repairs::message`, `a_node_whose_repair_is_starved_...`, `ask_beside_always`, the first format's blob and drafts | As strict. |
+| `slow_backfill` | Stricter. It waits for readiness again. |
+| `votes_only_forgery` | Stricter, as `majority_forgery`: it must pass, and has a genuine control. |
+| `ground_randomness` | Stricter for a majority. **Weaker** for ground randomness, which the header now refuses too. The vectors guard that. |
+| `archive`, `overwritten_votes`, `second-implementation`, the proof vectors | As strict or stricter. They give the header, and "none was accepted" is refused. |
+| `proof_from_the_archive` | **Weaker.** Nothing checks the proof that lacks its table. |
+| `newer_node`, `released_client` | The parts about old programs went with them. The rest is as strict. |
+| `network_settings`, `bad_checksums`, `dead_neighbours`, `restart_within_a_slot`, `thin_view`, `real-chain-escrow` | As strict. `bad_checksums` also demands no overrun. |
+| `restarted_among_silent` | As strict for members, which must hold the blob. It no longer judges the node outside the committee, but for its view. |
+| `outlasting-denial` | As strict for the fallback, which the lab now forces by dropping streams. |
+| `tests/runner`, `runner-notices-failures`, `every-scenario` | As strict, less the modes. |
+| `known-issues` | **Weaker,** on purpose: the README must name only the wrong answers. It also checks limits. |
+
+After that check, the three floods fill their links again: two scenarios name 50 Mbit/s, and `attack-short-floods` sends five times as much. `proof_from_the_archive` demands that the refusal names the true place.
+The crowded hosts stay easier. On default settings the old rates fail, as they did before, and that is the marked [verdict-15](bugs/verdict-15.md).

@@ -11,3 +11,7 @@
 **Test.** `a_slot_that_was_given_up_before_an_upgrade_stays_so`, which is marked. Its control gives the slot up again.
 
 **Found by.** A tester, on real processes.
+
+## An independent check
+
+Model-labelled, by reading. It stands. Run B needs only a backup that is not atomic, which the manual allows. The outcome's age does not tell the runs apart, since a backup may be restored at any age, and a source can end the alarm only by supplying the slot, which A has no reason to have. The marked test is run A.

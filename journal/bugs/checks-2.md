@@ -37,3 +37,5 @@ At full scale with silence off, 72 of 126 members were on time (simulated, one s
 [That fix](admitted-1.md) made this worse where silence is trusted. `crowded_liar_keeps_its_own_expectations` is now marked too: 207 to 215 of its 219 honest nodes miss, and in two of three slots 27 and 13 also lack their samples or a verdict (simulated, scaled down). Its committee is on time.
 
 [Vouchers for those nodes](verdict-45.md) have won that test back, and `crowded-liar` under trust. The narrower racks, default settings and the full size are still open.
+
+**Merged** with [verdict-15](verdict-15.md), whose name its test now has in its mark.

@@ -38,3 +38,5 @@ This judgement is model-labelled, and was made by reading.
 **It stands for a slot with no certified root,** and the marked test lies inside it. It is the same limit as [archive-14](archive-14.md).
 
 For a certified slot a design exists, which is the one that [open-17](open-17.md) needs. The proof also says nothing of a future format in which a listing must prove its digest.
+
+**Merged** with [archive-14](archive-14.md), whose name its test now has in its mark.

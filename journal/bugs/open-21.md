@@ -9,3 +9,5 @@
 **Test.** `scenarios/faults/crowded-third.toml` is expected to fail.
 
 **Found by.** A run on many machines.
+
+**Merged** with [verdict-15](verdict-15.md), whose name its test now has in its mark.

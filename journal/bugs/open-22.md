@@ -15,3 +15,5 @@ The real run has shown no gain. With its 260 processes on four busy cores, 158, 
 **Cost.** Every node asks a few times for the manifest of each slot that had no blob.
 
 **Found by.** The project's own records, and then a tester, on real processes.
+
+**Merged** with [verdict-15](verdict-15.md), whose name its test now has in its mark.

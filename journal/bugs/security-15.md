@@ -54,3 +54,5 @@ This judgement is model-labelled, and was made by reading.
 
 It falls for a gateway that can put. On a report that is far ahead, it puts a nonce. If that comes back in a slot below the reported one, the report was false, and the gateway can drop that host.
 This assumes nothing more, since in B the nonce cannot land below n + k. It costs one put for each liar. The marked test's gateway can put, so the test lies outside the proof.
+
+**Merged** with [open-5](open-5.md), whose name its test now has in its mark.

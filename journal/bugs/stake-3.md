@@ -19,3 +19,5 @@ By itself that puts all 257 seats on time on that seed, the last at 2,938 ms. It
 **Test.** `an_overrun_member_serves_no_samples_for_a_moment_unless_it_has_counted`, in `crates/protocol/tests/stories/stakes.rs`. It holds the rule. Only the run at full scale shows the overload.
 
 **Found by.** A run at full scale on a fresh seed.
+
+**Merged** with [stake-8](stake-8.md), whose name its test now has in its mark.

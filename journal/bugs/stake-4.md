@@ -22,3 +22,5 @@ A wider downlink or a shorter blob gives real room. A node and `doctor` say befo
 **Test.** The scenario `late-deadline-narrow`, which is marked. It is harsher than the full size: none of its 4 honest members is on time. Against `silent` all are, by 7,746 ms.
 
 **Found by.** [The first runs with a late deadline](../timing.md).
+
+**Merged** with [open-23](open-23.md), whose name its test now has in its mark.

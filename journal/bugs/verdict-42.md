@@ -17,3 +17,5 @@ drew its servers anew, and about 7 in a slot drew none that was honest (derived)
 With exactly 27 honest custodians in every band, no slot of that day failed: it takes a band that has fewer by chance.
 
 **Found by.** The project's own records.
+
+**Merged** with [admitted-8](admitted-8.md), whose name its test now has in its mark.

@@ -3,7 +3,7 @@
 The two reach no common peer, so nothing can keep the key to one verdict. journal/bugs/runtime-21.md has the proof.
 """
 
-# known bug runtime-21: the second process has no verdict
+# limit runtime-21: the second process has no verdict
 
 import json
 import shutil

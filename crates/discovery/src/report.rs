@@ -261,7 +261,7 @@ mod tests {
     }
 
     #[test]
-    #[ignore = "known bug security-16: BROKEN: silent colluders leave no report"]
+    #[ignore = "limit security-16: BROKEN: silent colluders leave no report"]
     fn the_honest_validators_alone_speak_for_a_set() {
         assert_eq!(among_equals(vec![1; 100], 100, SHARE), Some(1), "the control failed");
         let slot = among_equals(vec![1; 40], 100, SHARE);

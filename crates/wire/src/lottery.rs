@@ -70,7 +70,7 @@ mod tests {
 
     /// The same in a day of slots. Only a band with a long run of colluders needs its askers tried.
     #[test]
-    #[ignore = "known bug verdict-42: BROKEN: no honest custodian owes a sample"]
+    #[ignore = "known bug admitted-8: BROKEN: no honest custodian owes a sample"]
     fn every_asker_has_an_honest_server_in_every_slot() {
         let is_too_far =
             |lot: u16| (u64::from(lot) * u64::from(CUSTODIANS)) >> u16::BITS >= SAMPLE_SERVERS;

@@ -139,7 +139,7 @@ fn an_overrun_member_serves_no_samples_for_a_moment_unless_it_has_counted() {
 }
 
 #[test]
-#[ignore = "known bug stake-3: BROKEN: an overrun member holds up a sample"]
+#[ignore = "known bug stake-8: BROKEN: an overrun member holds up a sample"]
 fn a_member_that_is_kept_overrun_serves_samples() {
     let wait = |is_overrun: bool| {
         let mut net = TestNet::new(population());

@@ -51,7 +51,7 @@ async fn digests_that_start_alike_do_not_keep_a_withheld_batch_from_its_404() {
 /// The listing's bytes are gone, and an archive that 2bef8d9 wrote has no audits. It is the same
 /// archive, but for the header's ID, whether the listing was true or false.
 #[tokio::test(start_paused = true)]
-#[ignore = "known bug gateway-19: BROKEN: Err(Archive(Missing))"]
+#[ignore = "limit archive-14: BROKEN: Err(Archive(Missing))"]
 async fn a_false_listing_from_before_the_upgrade_does_not_keep_a_withheld_batch_from_its_404() {
     for is_control in [true, false] {
         let (world, shelf) = (World::new().await, Shelf::new());

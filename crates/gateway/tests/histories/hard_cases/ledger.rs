@@ -365,7 +365,7 @@ async fn a_true_record_in_place_of_a_lost_false_one_stays_in_the_index() {
 }
 
 #[tokio::test(start_paused = true)]
-#[ignore = "known bug gateway-34: BROKEN: the true decision is refused"]
+#[ignore = "limit gateway-34: BROKEN: the true decision is refused"]
 async fn a_true_decision_is_taken_after_a_false_one() {
     for is_control in [true, false] {
         let (world, shelf) = (World::new().await, Shelf::with_data_dir());

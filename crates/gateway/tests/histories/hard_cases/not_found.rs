@@ -298,7 +298,7 @@ async fn a_gateway_that_has_lagged_with_all_hosts_for_an_hour_denies_no_put() {
 }
 
 #[tokio::test(start_paused = true)]
-#[ignore = "known bug security-15: BROKEN: one host stops every 404"]
+#[ignore = "known bug open-5: BROKEN: one host stops every 404"]
 async fn one_host_that_is_far_ahead_stops_no_404() {
     const AHEAD: Reporter = Reporter { ahead: 1000, ..RIGHT };
     for (is_control, hosts) in [(true, &[RIGHT; 3]), (false, &[AHEAD, RIGHT, RIGHT])] {

@@ -272,7 +272,7 @@ async fn a_quota_keeps_its_debt() {
 }
 
 #[tokio::test(start_paused = true)]
-#[ignore = "known bug puts-39: BROKEN: it has the earlier put's status"]
+#[ignore = "limit puts-39: BROKEN: it has the earlier put's status"]
 async fn a_repeat_that_failed_under_the_last_release_is_not_reported_as_published() {
     let old = Old::new().await;
     old.publish().await;

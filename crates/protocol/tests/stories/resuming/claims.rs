@@ -350,7 +350,7 @@ fn one_client_keeps_two_processes_apart_across_a_partition() {
 
 /// Each side looks to its run as the whole network does when the other side is hostile and silent.
 #[test]
-#[ignore = "known bug runtime-21: both runs decide the slot"]
+#[ignore = "limit runtime-21: both runs decide the slot"]
 fn two_clients_across_a_partition_bring_one_verdict() {
     assert!(across_a_partition(true) != [true; 2], "both runs decide the slot");
 }

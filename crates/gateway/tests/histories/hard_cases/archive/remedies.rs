@@ -56,7 +56,7 @@ async fn a_corrected_record_takes_back_its_outcomes() {
 }
 
 #[tokio::test(start_paused = true)]
-#[ignore = "known bug archive-40: BROKEN: the slot is damaged again"]
+#[ignore = "limit archive-40: BROKEN: the slot is damaged again"]
 async fn a_slot_that_was_given_up_before_an_upgrade_stays_so() {
     for is_control in [true, false] {
         let (world, shelf, files) = world_and_files().await;

@@ -218,7 +218,7 @@ async fn an_object_of_every_kind_is_mended_or_reported() {
 }
 
 #[tokio::test(start_paused = true)]
-#[ignore = "known bug archive-14: BROKEN: the follower keeps a gap"]
+#[ignore = "limit archive-14: BROKEN: the follower keeps a gap"]
 async fn a_source_from_before_tables_were_kept_fills_in_anothers_blob() {
     for is_control in [true, false] {
         let (world, shelf) = (World::new().await, Shelf::new());
