@@ -8,7 +8,7 @@
 It refuses a younger one that is named, and says which to name. If the earlier term's handover has no certificate, it refuses until the half hour is over, since that contract would halt at once.
 A put with `?after=SLOT` asks for a fresh copy, which settles in any live contract.
 
-`deploy` does not go back to a term that expires within 20 minutes, or that the chain has not named. A repeat from such a term, or one for a contract that was deployed by other means, needs `?after`.
+`deploy` does not go back to a term that expires within 20 minutes, or that the gateway does not know. A repeat from such a term, or one for a contract that was deployed by other means, needs `?after`.
 
 **Rejected,** by reading:
 

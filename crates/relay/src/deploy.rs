@@ -9,8 +9,9 @@ use larkspur_settlement::{Term, abi};
 use tokio::time::{Instant, sleep};
 
 use crate::ethereum::{Address, Block, EthereumError, with_retries};
+use crate::first_term::refuse_expired;
 use crate::outbox::Outbox;
-use crate::report::{Event, RelayError, Result, Unserved};
+use crate::report::{Event, RelayError, Result};
 use crate::wallet::Wallet;
 
 const POLL_EVERY: Duration = Duration::from_secs(1);
@@ -114,8 +115,8 @@ impl Deployment<'_> {
     }
 
     async fn send(&mut self, head: &Block) -> Result<()> {
-        if let Some(term) = self.creation.term.filter(|term| head.timestamp.0 >= term.expiry) {
-            return Err(Unserved::Never(format!("term {} has expired", term.number)).into());
+        if let Some(term) = self.creation.term {
+            refuse_expired(term, head)?;
         }
         let call = self.wallet.prepare(None, self.creation.code.clone()).await?;
         let address = self.wallet.contract_address(self.outbox.next_nonce());

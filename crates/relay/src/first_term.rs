@@ -6,9 +6,9 @@
 use std::time::Duration;
 
 use larkspur_settlement::Term;
-use larkspur_text::json::{Decimal, Hex};
+use larkspur_text::json::Hex;
 
-use crate::ethereum::Ethereum;
+use crate::ethereum::{Block, Ethereum};
 use crate::report::{Item, RelayError, Result, Unserved};
 use crate::served::{ServedTerm, Source, get, wait_for, with_patience};
 
@@ -48,8 +48,10 @@ async fn better_than(
     served: &ServedTerm,
     now: u64,
 ) -> Result<Option<ServedTerm>> {
-    let before = served.unexpired.last().filter(|number| served.young && number.0 < served.term.0);
-    let Some(&Decimal(number)) = before else { return Ok(None) };
+    // A gateway that has just started may have the earlier term only in its archive.
+    let before = served.unexpired.iter().chain(&served.previous).map(|number| number.0).max();
+    let before = before.filter(|number| served.young && *number < served.term.0);
+    let Some(number) = before else { return Ok(None) };
     let earlier: ServedTerm = get(source, format!("terms/{number}")).await?;
     if earlier.expiry_unix_s.0 < now + LEFT_MIN_S {
         Ok(None)
@@ -61,6 +63,14 @@ async fn better_than(
             format!("{handover} has no certificate; wait until term {young} is half an hour old");
         Err(Unserved::NotYet(why).into())
     }
+}
+
+/// Refuses a first `term` that has expired at the block `head`, since its contract would take nothing.
+pub(crate) fn refuse_expired(term: &Term, head: &Block) -> Result<()> {
+    if head.timestamp.0 >= term.expiry {
+        return Err(Unserved::Never(format!("term {} has expired", term.number)).into());
+    }
+    Ok(())
 }
 
 fn term_in(served: &ServedTerm) -> Result<Term> {

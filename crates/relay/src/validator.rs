@@ -10,6 +10,7 @@ use serde_json::json;
 
 use crate::deploy::{Creation, Deployed, create};
 use crate::ethereum::{Address, Ethereum, EthereumError};
+use crate::first_term::refuse_expired;
 use crate::report::{Event, RelayError, Result};
 use crate::wallet::Wallet;
 
@@ -87,6 +88,7 @@ pub async fn addition(ethereum: &Ethereum, bridge: Address, term: &Term) -> Resu
     if !is_validator_of(ethereum, to, bridge).await? {
         return Err(none());
     }
+    refuse_expired(term, &ethereum.block("latest").await?)?;
     let from = address_at(ethereum, to, validator::owner()).await?.ok_or_else(none)?;
     let data = validator::add(term);
     let call = json!([{ "from": from, "to": to, "data": Data(data.clone()) }, "latest"]);

@@ -146,6 +146,8 @@ impl Collector {
     }
 
     /// Whether a repeated put can still be confirmed in a slot before `term`, as it can for half of a slot's custody.
+    ///
+    /// After a start the earlier decisions may yet be missing. The oldest that is known then stands in for them.
     pub fn is_young(&self, term: &Term) -> bool {
         let repeats_within = self.desk.network.timing.custody() / 2;
         self.desk.state.read(|snapshot| {
@@ -154,6 +156,7 @@ impl Collector {
                 snapshot.decisions.iter().filter(|decision| decision.info.slot < term.first_slot);
             before
                 .last()
+                .or(snapshot.decisions.iter().next())
                 .is_some_and(|last| latest.info.start.since(last.info.start) <= repeats_within)
         })
     }

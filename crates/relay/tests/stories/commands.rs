@@ -49,6 +49,15 @@ fn a_new_contract_takes_every_slot_that_a_put_can_be_repeated_from() {
 }
 
 #[test]
+fn a_new_contract_begins_with_a_term_that_is_only_archived() {
+    play(DAY_S, async |world| {
+        world.begin_term(1, DAY_S);
+        world.state().gateway.has_restarted = true;
+        assert_eq!(chosen(&world, None).await.unwrap(), 0);
+    });
+}
+
+#[test]
 fn a_new_contract_begins_with_no_term_that_would_halt_it() {
     play(600, async |world| {
         world.begin_term(1, DAY_S);

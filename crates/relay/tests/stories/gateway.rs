@@ -36,6 +36,8 @@ pub struct Gateway {
     pub first_repeated: u64,
     /// The terms whose signers have not handed over.
     pub halted: BTreeSet<u64>,
+    /// Whether it has just started, so that it has the earlier terms only in its archive.
+    pub has_restarted: bool,
     pub is_down: bool,
 }
 
@@ -108,7 +110,7 @@ impl Gateway {
                     previous: self.terms[..at].last().map(|previous| Decimal(previous.number)),
                     unexpired: self.terms[..at]
                         .iter()
-                        .filter(|term| now < term.expiry)
+                        .filter(|term| now < term.expiry && !self.has_restarted)
                         .map(|term| Decimal(term.number))
                         .collect(),
                     young: self.first_repeated < term.first_slot,
