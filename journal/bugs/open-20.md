@@ -23,3 +23,20 @@ An earlier version of this file said that no dispute can know a batch's age. The
 **Test.** `a_node_gets_past_a_valid_batch_that_its_archive_lacks`, which is marked.
 
 **Found by.** The project's own review.
+
+## An independent check
+
+**The proof holds for less than the bug.** It shows that a node stalls if its gateway can reach no copy of a valid batch. That is a limit. It does not show that a poster must be able to choose an old payload which the chain never used. That part stays a bug.
+
+| Attack | Result |
+|---|---|
+| A fourth outcome in Nitro | None. In b72783f5 a failure is returned, and a missing payload counts as empty. |
+| Let the second gateway challenge the batch on Ethereum, which empties it for all unless the bytes are posted | Steps 4 and 5 overlook that a gateway can write to Ethereum. But the right to challenge must end, or no batch is ever final, and a gateway that starts later stalls as before. The proof survives. |
+| Take a chain that keeps every batch of its own, and whose gateway has an hour's gap, in which the chain posted nothing | Today a poster can have a root of that hour relayed, and stall the chain with it in any later year. With the table's second option it cannot. Step 3 does not cover this gateway, which lacks nothing that any design needs. |
+| "A poster could also still name a young payload that a gateway missed" | That stalls nobody. A young payload is in custody, so a gateway can fetch it. |
+| Take a new chain and a new gateway | Its contract takes every slot of its first term, which began at least half an hour ago and perhaps a day. So it has such a gap from the start, unless it has an older source. A first slot in the contract would close that one. |
+
+So the second option changes more than the disk, and that alone is up to 240 GB a day with full blobs (derived). It was rejected for its price, which is no proof.
+The marked test shows only the limit, since its gateway has no bytes at all.
+
+One stall has no source in any archive. Five sixths of an unexpired term's weight can sign a root for bytes that do not exist ([open-11](open-11.md)), and the validator contract never drops the contract that took it.
