@@ -28,6 +28,8 @@ contract NitroValidator {
     /// The contract of EIP-2935, and how many blocks' hashes it keeps.
     address private constant HISTORY = 0x0000F90827F1C53a10cb7A02335B175320002935;
     uint256 private constant HISTORY_BLOCKS = 8191;
+    /// The hash of the code of bb811bb2's contract, which calls batches valid that no dispute can prove.
+    bytes32 private constant UNPROVABLE = 0x55f0e15fdd835f86723e6998642d6b843d77dfdfc18922b10887709a64f3fff0;
 
     INitro private immutable BRIDGE;
     /// @notice The contract that the prover named when this one was made, if any, and then each added one.
@@ -37,8 +39,10 @@ contract NitroValidator {
 
     event SettlementAdded(Settlement indexed settlement);
 
-    /// An earlier contract is out of order, has no code, is still the prover's, or ends after the bridge's last batch.
+    /// An earlier contract judges nothing, is still the prover's, or ends no later than the one before or in the future.
     error WrongEarlier();
+    /// The prover's contract would for good let a poster stall the chain's nodes, or its disputes.
+    error NotAdoptable();
     /// The caller is not the rollup's owner.
     error NotOwner();
     /// This is the validator of another bridge.
@@ -54,15 +58,20 @@ contract NitroValidator {
     constructor(INitro bridge_, Earlier[] memory earlier_) {
         BRIDGE = bridge_;
         address inUse = Bridge.validator(bridge_);
-        if (inUse != address(0)) settlements.push(Settlement(inUse));
-        uint256 first = 0;
-        for (uint256 i = 0; i < earlier_.length; ++i) {
-            address settlement = address(earlier_[i].settlement);
-            require(settlement != inUse && settlement.code.length > 0 && earlier_[i].endBatch >= first, WrongEarlier());
-            first = earlier_[i].endBatch;
-            earlier.push(earlier_[i]);
+        // An address without code has judged nothing. It is this contract's own if the prover was made to expect it.
+        if (inUse.code.length > 0) {
+            require(canJudge(inUse) && inUse.codehash != UNPROVABLE, NotAdoptable());
+            settlements.push(Settlement(inUse));
         }
-        require(first <= bridge_.sequencerMessageCount(), WrongEarlier());
+        for (uint256 i = 0; i < earlier_.length; ++i) {
+            Earlier memory entry = earlier_[i];
+            // Of two that end together, nothing shows which one judged the batches.
+            bool isInOrder = i == 0 || entry.endBatch > earlier_[i - 1].endBatch;
+            bool isReplaced = i + 1 < earlier_.length || address(entry.settlement) != inUse;
+            require(canJudge(address(entry.settlement)) && isInOrder && isReplaced, WrongEarlier());
+            require(entry.endBatch <= bridge_.sequencerMessageCount(), WrongEarlier());
+            earlier.push(entry);
+        }
     }
 
     /// @notice Makes a settlement contract that trusts `firstTerm`. Gateways store all later batches in it.
@@ -145,6 +154,17 @@ contract NitroValidator {
         // solhint-disable-next-line avoid-low-level-calls
         (bool isKnown, bytes memory known) = HISTORY.staticcall(abi.encode(number));
         return isKnown && abi.decode(known, (bytes32)) == hash;
+    }
+
+    /// Whether `judge` gives a verdict on the shortest certificate that can be posted.
+    function canJudge(address judge) private view returns (bool) {
+        bytes memory question = abi.encodeCall(
+            Settlement.validateCertificate,
+            (abi.encodePacked(uint64(1), true, true))
+        );
+        // solhint-disable-next-line avoid-low-level-calls
+        (bool hasAnswered, bytes memory answer) = judge.staticcall(question);
+        return hasAnswered && answer.length == 32;
     }
 
     /// The newest contract that holds the certificate in `proof` valid, or zero.

@@ -12,7 +12,7 @@ import sys
 from collections import Counter
 from collections.abc import Sequence
 
-from harness import check, need, passed
+from harness import check, keccak256, need, passed
 
 need("anvil", modules=["Crypto"])
 from ethereum_pool import FAILING, Node, Pool, Replica, Transaction, replicas
@@ -119,12 +119,18 @@ class Chain:
         pool.choose = lambda: node
         return all(self.read(batch) == is_valid for batch, is_valid in self.truth.items())
 
-    def read_in_every_mixture(self, sound: Node, faulty: Node) -> None:
-        """Has each choice of a read's first requests go to the `faulty` node. The first three can decide it."""
-        for batch, nodes in itertools.product(self.truth, itertools.product([sound, faulty], repeat=4)):
-            assert self.is_read_whole(sound)
-            pool.choose = itertools.cycle(nodes).__next__
-            self.read(batch)
+    def read_in_every_mixture(self, sound: Node, faulty: Node, is_decided: bool = True) -> None:
+        """Has each choice of a read's first requests go to the `faulty` node. The first six can decide it."""
+        for batch in self.truth:
+            used: tuple[Node, ...] = ()
+            for nodes in itertools.product([sound, faulty], repeat=6):
+                # The last read ended before it would have differed from this one.
+                if used and used == nodes[: len(used)]:
+                    continue
+                assert self.is_read_whole(sound) == is_decided
+                pool.choose, pool.requests = itertools.cycle(nodes).__next__, 0
+                self.read(batch)
+                used = nodes[: pool.requests]
 
 
 def fork_of(blocks: Sequence[list[Transaction]], first: int, keeps_batches: bool) -> list[list[Transaction]]:
@@ -201,6 +207,54 @@ def a_chain_that_changed_contracts() -> None:
         print("ok: nor empty it a day later")
 
 
+def a_proposer_with_two_blocks() -> None:
+    """Both have the same batch, and only one has its root. Nitro's node would not notice a change between them."""
+    for is_valid in True, False:
+        with replicas("--slots-in-an-epoch", "1") as (winner, loser, _, _):
+            chain = Chain(winner)
+            chain.deploy_validator()
+            chain.name_validator()
+            relay = relaying(chain.add(0), roots[PROOFS[0]])
+            loser.follow(winner.blocks)
+            post = (BRIDGE, posting(quoting(winner.head(), PROOFS[0])))
+            [kept] = chain.mine(*[relay] * is_valid, post)
+            lost = batch_in(loser.mine(*[relay] * (not is_valid), post)[-1]["logs"][0])
+            accumulators = {node.view(BRIDGE, "sequencerInboxAccs(uint256)", 0) for node in (winner, loser)}
+            check(len(accumulators) == 1, "two blocks give the bridge the same accumulator")
+            chain.truth = {lost: is_valid}
+            check(not chain.is_read_whole(loser), "the one that will be undone decides nothing")
+            winner.follow([*winner.blocks, [], []])
+            chain.read_in_every_mixture(loser, winner, is_decided=False)
+            chain.truth = {kept: is_valid}
+            check(chain.is_read_whole(winner), "and the other does once it is final")
+
+
+def a_validator_that_the_prover_expects() -> None:
+    with replicas("--slots-in-an-epoch", "0") as (node, *_):
+        chain = Chain(node)
+        foreseen = keccak256(b"\xd6\x94" + bytes.fromhex(node.sender[2:]) + bytes([node.nonce + 1]))[12:]
+        chain.mine((BRIDGE, naming(f"0x{foreseen.hex()}")))
+        chain.deploy_validator()
+        check(chain.validator == f"0x{foreseen.hex()}", "a prover names the validator before that exists")
+        chain.settle(chain.add(0), PROOFS[0])
+        chain.mine((BRIDGE, posting("0x01")))
+        check(chain.is_read_whole(node) and [*chain.truth.values()] == [True, False], "no batch stalls that chain")
+
+
+def a_chain_that_went_back_to_a_contract() -> None:
+    with replicas("--slots-in-an-epoch", "0") as (node, *_):
+        chain = Chain(node)
+        first = chain.replace("4bc85499")
+        valid = chain.settle(first, PROOFS[0])
+        second = chain.replace("4bc85499")
+        chain.mine((BRIDGE, posting(valid.certificate)))
+        chain.mine((BRIDGE, naming(first)))
+        chain.earlier.append((second, 2))
+        chain.deploy_validator()
+        chain.name_validator()
+        check(chain.is_read_whole(node) and [*chain.truth.values()] == [True, False], "a contract can have two times")
+
+
 def random_block(chain: Chain, dice: random.Random) -> list[Transaction]:
     """Roots for any contract, and what an honest or a hostile poster might post, in any order."""
     block: list[Transaction] = []
@@ -226,7 +280,8 @@ def random_block(chain: Chain, dice: random.Random) -> list[Transaction]:
 
 def random_history(seed: int, counts: Counter[str]) -> None:
     dice = random.Random(seed)
-    with replicas() as (sound, lagging, forked, pruned):
+    # Each node calls its head final, the forked one too.
+    with replicas("--slots-in-an-epoch", "0") as (sound, lagging, forked, pruned):
         chain = Chain(sound)
         steps = [lambda: chain.replace("bb811bb2"), lambda: chain.replace("4bc85499")][dice.randrange(3) :]
         # The poster has a contract of its own.
@@ -260,6 +315,9 @@ def random_history(seed: int, counts: Counter[str]) -> None:
 
 
 a_chain_that_changed_contracts()
+a_proposer_with_two_blocks()
+a_validator_that_the_prover_expects()
+a_chain_that_went_back_to_a_contract()
 readings: Counter[str] = Counter()
 for number in range(HISTORIES):
     random_history(number, readings)

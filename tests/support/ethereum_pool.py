@@ -53,9 +53,9 @@ class Replica(Evm):
 
 
 @contextlib.contextmanager
-def replicas() -> Iterator[tuple[Replica, Replica, Replica, Replica]]:
-    """Four nodes. The last keeps the state of only its latest blocks."""
-    nodes = Replica(), Replica(), Replica(), Replica("--prune-history", "2")
+def replicas(*options: str) -> Iterator[tuple[Replica, Replica, Replica, Replica]]:
+    """Four nodes with these `options`. The last keeps the state of only its latest blocks."""
+    nodes = Replica(*options), Replica(*options), Replica(*options), Replica("--prune-history", "2", *options)
     yield nodes
     for node in nodes:
         node.process.kill()
@@ -85,6 +85,7 @@ class Pool(ThreadingHTTPServer):
     def __init__(self) -> None:
         super().__init__(("127.0.0.1", 0), _Request)
         self.choose: Callable[[], Node] = lambda: FAILING[0]
+        self.requests = 0
         threading.Thread(target=self.serve_forever, daemon=True).start()
 
 
@@ -92,5 +93,6 @@ class _Request(BaseHTTPRequestHandler):
     server: Pool
 
     def do_POST(self) -> None:
+        self.server.requests += 1
         status, body = self.server.choose()(self.rfile.read(int(self.headers["content-length"])))
         self.wfile.write(f"HTTP/1.0 {status} X\r\n\r\n".encode() + body)

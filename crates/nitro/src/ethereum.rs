@@ -45,8 +45,8 @@ pub(crate) struct Block {
 }
 
 impl Block {
-    pub async fn latest(ethereum: &Ethereum) -> Result<Self, CannotTell> {
-        Self::usable(ethereum.request("eth_getBlockByNumber", json!([Tag::Latest, false])).await?)
+    pub async fn with_tag(ethereum: &Ethereum, tag: Tag) -> Result<Self, CannotTell> {
+        Self::usable(ethereum.request("eth_getBlockByNumber", json!([tag, false])).await?)
     }
 
     pub async fn with_hash(ethereum: &Ethereum, hash: Hash) -> Result<Self, CannotTell> {

@@ -38,7 +38,7 @@ pub(crate) async fn is_valid_now(
     certificate: &[u8],
 ) -> Result<bool, CannotTell> {
     let called_at = unix_s();
-    let head = Block::latest(&rollup.ethereum).await?;
+    let head = Block::with_tag(&rollup.ethereum, Tag::Latest).await?;
     if rollup.is_valid(certificate, head.state()).await? {
         return Ok(true);
     }
@@ -51,7 +51,7 @@ pub(crate) async fn is_valid_now(
     // Its root may be in a block that the node lacks, however recent its head.
     let next_block = async {
         loop {
-            match Block::latest(&rollup.ethereum).await? {
+            match Block::with_tag(&rollup.ethereum, Tag::Latest).await? {
                 head if head.timestamp.0 > called_at => return Ok(head),
                 _ => sleep(Duration::from_secs(1)).await,
             }

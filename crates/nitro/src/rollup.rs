@@ -4,6 +4,9 @@
 //! nodes of a pool, so the contract checks in that call all that its answer rests on: that the prover
 //! names it, that the bridge has the batch, and that the state descends from the batch's block. A wrong
 //! answer to any other call can only make that one fail.
+//!
+//! Invariant: no reorganisation can change a verdict that is given. Nitro notices one only by the bridge's
+//! accumulators, and two blocks of one Ethereum slot can have the same batch, with and without its root.
 
 use larkspur_relay::{Address, Ethereum, EthereumError, provers_contract};
 use larkspur_settlement::Hash;
@@ -12,12 +15,15 @@ use larkspur_text::json::Hex;
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 
+use crate::calls::MESSAGE_HEAD_BYTES;
 use crate::ethereum::{Block, CannotTell, Tag};
 
 const NO_VALIDATOR: CannotTell = CannotTell(
     "the Ethereum node shows no validator contract at the prover of `gateway.nitro.bridge`; \
     see `larkspurd settlement deploy-validator`",
 );
+const NOT_FINAL: CannotTell =
+    CannotTell("the verdict on the batch could still change, until its block is final");
 
 /// The validator contract's word that a batch has been posted, and will never be valid.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -52,6 +58,27 @@ impl Rollup {
         message: &[u8],
     ) -> Result<Verdict, CannotTell> {
         let block = Block::with_hash(&self.ethereum, block).await?;
+        let is_valid = self.is_valid_from(&block, batch, message).await?;
+        // A store waits until its certificate is valid in a final block, so only other batches wait here.
+        let certificate = &message[MESSAGE_HEAD_BYTES..];
+        if !(is_valid && self.is_valid(certificate, json!(Tag::Finalized)).await == Ok(true)) {
+            let finalized = Block::with_tag(&self.ethereum, Tag::Finalized).await?;
+            if finalized.number.0 < block.number.0
+                || self.is_valid_from(&finalized, batch, message).await? != is_valid
+            {
+                return Err(NOT_FINAL);
+            }
+        }
+        Ok(if is_valid { Verdict::Valid } else { Verdict::Invalid(Invalid(())) })
+    }
+
+    /// Whether the posted `batch` is valid on the chain of `block`. It fails unless the bridge has `message` there.
+    async fn is_valid_from(
+        &self,
+        block: &Block,
+        batch: u64,
+        message: &[u8],
+    ) -> Result<bool, CannotTell> {
         let call = |ancestor| validator::judge_batch(self.bridge.0, batch, message, ancestor);
         let number = block.number.0;
         // Most nodes keep the state of only the last blocks. Any later one gives the same verdict.
@@ -59,10 +86,7 @@ impl Rollup {
             (call((number.saturating_sub(1), block.parent_hash.0)), block.state()),
             (call((number, block.hash.0)), json!(Tag::Latest)),
         ];
-        Ok(match self.ask(&calls, validator::parse_verdict).await? {
-            true => Verdict::Valid,
-            false => Verdict::Invalid(Invalid(())),
-        })
+        self.ask(&calls, validator::parse_verdict).await
     }
 
     /// Whether a dispute in this `state` would find `certificate` valid. One that is not may still become so.

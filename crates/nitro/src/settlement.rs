@@ -26,7 +26,7 @@ impl<'a> Settlement<'a> {
 
     /// Its newest term. It fails with a fallback if that has expired.
     pub async fn open_term(&self) -> Result<NewestTerm, Failure> {
-        let head = Block::latest(self.ethereum).await?;
+        let head = Block::with_tag(self.ethereum, Tag::Latest).await?;
         // A node that lacks the head can show an open term. Only the head's own state shows an expiry.
         for state in [json!(Tag::Latest), head.state()] {
             let answer = self.ethereum.call(self.address.0, abi::newest_term(), state).await;

@@ -13,10 +13,15 @@ use crate::tree::Hash;
 const CODE: &str = include_str!("../NitroValidator.hex");
 
 /// Each error of the contract's, and what it means to an operator.
-const REFUSALS: [(&str, &str); 6] = [
+const REFUSALS: [(&str, &str); 7] = [
     (
         "WrongEarlier()",
-        "an earlier contract has no code, is still the prover's, or ends after the bridge's last batch",
+        "an earlier contract is no settlement contract, is still the prover's, ends after the bridge's last batch, \
+        or has the count of another; of those with one count, give only the first that the chain used",
+    ),
+    (
+        "NotAdoptable()",
+        "the prover's contract is from bb811bb2, or gives no verdicts; replace it first, since it would be kept for good",
     ),
     ("NotOwner()", "only the rollup's owner can add a settlement contract"),
     ("OtherBridge()", "the prover names the validator contract of another bridge"),
