@@ -191,7 +191,9 @@ def a_chain_that_changed_contracts() -> None:
         for height in 4, before_root, before_root + 1:
             lagging.follow(sound.blocks[:height])
             chain.read_in_every_mixture(pruned, lagging)
-        print("ok: a lagging node empties no batch, whichever requests it gets")
+        for failing in FAILING[:2]:
+            chain.read_in_every_mixture(pruned, failing)
+        print("ok: a lagging or a failing node empties no batch, whichever requests it gets")
         forked.follow(fork_of(sound.blocks, before_root, keeps_batches=True))
         messages = {batch_in(log).message for log in forked.rpc("eth_getLogs", {"address": BRIDGE, "fromBlock": "0x0"})}
         check(newest.message in messages, "a fork has a batch's very message, and a final block after it")

@@ -41,10 +41,7 @@ def idle_connections() -> None:
 
 def stalled_readers() -> None:
     def has_answer(answer: http.client.HTTPResponse) -> bool:
-        try:
-            return "result" in json.load(answer)
-        except (OSError, http.client.HTTPException):
-            return False
+        return "result" in json.load(answer)
 
     connections = [[ask(client, "recoverPayload") for _ in range(6)] for client in "abc"]
     answers = [each(http.client.HTTPConnection.getresponse, own) for own in connections]
