@@ -51,19 +51,29 @@ class Fence:
     """
 
     def __init__(self, path: Path) -> None:
-        self.path = path
+        self.path, self.lock, self.started_us = path, threading.Lock(), time.time() * 1e6
+        # What it has last returned, which outlasts a restore of the file under a running client.
+        self.latest: dict[str, str | None] | None = None
 
-    def give(self, slots: list[str], life: str) -> dict[str, str | None]:
-        """Durably gives `life` those of `slots` that nobody has. Returns who has each of them, and of the latest."""
-        with contextlib.closing(sqlite3.connect(self.path, timeout=60)) as record, record:
+    def give(self, slots: list[dict[str, Any]], life: str) -> dict[str, str | None]:
+        """Durably gives `life` those of `slots` that nobody has. Returns who has each of them, and of the latest.
+
+        The record may have been lost, or be a backup's, and an earlier client may have given out a slot that it lacks.
+        So nobody gets such a slot if it is in this client's first call, or began before this client did.
+        """
+        with self.lock, contextlib.closing(sqlite3.connect(self.path, timeout=60)) as record:
             record.execute("BEGIN IMMEDIATE")
-            # A record that is missing may have been lost, so a new one gives its first slots to nobody.
-            taker = life if record.execute("SELECT 1 FROM sqlite_master").fetchone() else None
             record.execute("CREATE TABLE IF NOT EXISTS given (slot INTEGER PRIMARY KEY, life TEXT)")
-            record.executemany("INSERT OR IGNORE INTO given VALUES (?, ?)", [(slot, taker) for slot in slots])
-            rows = record.execute("SELECT * FROM given ORDER BY slot DESC LIMIT ?", [OPEN_SLOTS_MAX]).fetchall()
-            rows += [record.execute("SELECT * FROM given WHERE slot = ?", [slot]).fetchone() for slot in slots]
-        return {str(slot): holder for slot, holder in rows}
+            record.executemany("INSERT OR REPLACE INTO given VALUES (?, ?)", (self.latest or {}).items())
+            rows = []
+            for slot in slots:
+                is_new = self.latest is not None and int(slot["start_unix_us"]) > self.started_us
+                record.execute("INSERT OR IGNORE INTO given VALUES (?, ?)", [slot["slot"], life if is_new else None])
+                rows += record.execute("SELECT * FROM given WHERE slot = ?", [slot["slot"]])
+            rows += record.execute("SELECT * FROM given ORDER BY slot DESC LIMIT ?", [OPEN_SLOTS_MAX])
+            record.commit()
+            self.latest = {str(slot): holder for slot, holder in rows}
+            return self.latest
 
 
 class Node:
@@ -107,13 +117,13 @@ class Node:
         """The lists are taken only after the life has been read. That is what makes them fresh."""
         life = self.call("/chain/v1/status")["life"]
         sets, slots = sets_and_slots()
-        holders = self.fence.give([slot["slot"] for slot in slots[-OPEN_SLOTS_MAX:]], life)
+        holders = self.fence.give(slots[-OPEN_SLOTS_MAX:], life)
         given = [{"slot": slot, "life": holder} for slot, holder in holders.items()]
         self.call("/chain/v1/join", {"life": life, "validator_sets": sets, "slots": slots, "given": given})
 
     def announce(self, slot: dict[str, Any]) -> None:
         """The life is read afresh, so that no slot is wasted on a process that has ended."""
-        holder = self.fence.give([slot["slot"]], self.call("/chain/v1/status")["life"])[slot["slot"]]
+        holder = self.fence.give([slot], self.call("/chain/v1/status")["life"])[slot["slot"]]
         self.call("/chain/v1/slots" + (f"?life={holder}" if holder else ""), slot)
 
     def confirm(self, slot):

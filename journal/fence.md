@@ -34,6 +34,8 @@ A life's name starts with its log's ID. So the client keeps one opaque name for 
 **Wrong guesses.** We took claims and the fence to be independent. But a node that its client had passed over stayed senior at its peers, so it would have stopped the process that had the slot. It now steps down.
 And a client must read the life just before it gives a slot. With the life of its last join it would give slots to a dead process, and a node that had rebooted would skip them.
 
+We also trusted any record that the client found. [It may be a backup's](bugs/runtime-70.md).
+
 **What it gains** (virtual time). With no peer at all, 60,000 random histories of one key have no second verdict, with clients up to 20 s late and clocks up to 20 s apart. Without the fence they find one.
 The tenure held only while the clocks were within 6 s or the clients punctual. A member now decides after a pause of any length, and a newcomer however late it joins.
 

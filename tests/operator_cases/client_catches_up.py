@@ -35,6 +35,7 @@ def check_verdict(number, missed):
     node = lone_node(number, 6, 'peers_file = "peers.json"')
     # The clock stands in for the wait: the node joins seven minutes ago.
     start_with_clock(node, -420)
+    node.api.fence.started_us -= 420e6
     companion.join(node, others)
     with mock.patch("time.time", return_value=time.time() - 420):
         node.api.join(lambda: (companion.sets, []))

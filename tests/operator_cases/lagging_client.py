@@ -1,4 +1,4 @@
-"""Members vote, lose their disks, and are joined by a client that is a slot behind and catches up."""
+"""Members vote and lose their disks. So do their clients, which are then a slot behind, and catch up."""
 
 from fleet import Fleet, each
 from harness import check, passed, wait_for
@@ -16,6 +16,7 @@ def votes():
 
 def lose_disk_and_catch_up(node):
     node.kill(wipe=True)
+    node.lose_fence()
     node.start()
     node.api.join(lambda: (fleet.chain.sets, behind))
     node.api.announce(latest)

@@ -21,7 +21,7 @@ node.api.join(lambda: (companion.sets, []))
 slot = slot_for_one(100, after_s=12)
 sleep_until(start_of(slot) - 8)
 companion.announce(node, slot)
-wait_for("the node has heard of the slot", lambda: node.ask("/chain/v1/status")[1]["latest_slot"] == slot["slot"])
+wait_for("the node has heard of the slot", lambda: node.metric("latest_slot") == int(slot["slot"]))
 node.process.send_signal(signal.SIGSTOP)
 # The client lags a little, and leaves the slot out of the join.
 standby.api.join(lambda: (companion.sets, []))

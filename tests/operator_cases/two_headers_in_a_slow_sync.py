@@ -33,7 +33,7 @@ fleet.chain.unreachable = {builder.api}
 def build_early(slot, ahead_s):
     builder.kill()
     (builder.data / "slots-taken").unlink(missing_ok=True)
-    builder.api.fence.path.unlink()
+    builder.lose_fence()
     start_with_clock(builder, ahead_s)
     builder.api.join(lambda: (fleet.chain.sets, fleet.chain.slots[: int(slot["slot"])]))
     builder.api.announce(slot)

@@ -56,6 +56,10 @@ class Member:
         if wipe:
             shutil.rmtree(self.data)
 
+    def lose_fence(self) -> None:
+        """Has its consensus client start again without its record."""
+        self.api.fence = chain_client.Fence(folder / f"{os.urandom(8).hex()}.fence")
+
     def health(self):
         """The status of /health, or 0 if there is no answer."""
         return call(self.port, "/health")[0]

@@ -89,10 +89,11 @@ async fn main() -> Result<()> {
     let chain = Chain::new(serde_json::from_slice(&genesis)?)?;
     let signer = Signer { chain: chain.id(), key: SigningKey::from_bytes(&Hex::read(&it.key)?.0) };
     let me = Number(it.validator);
-    let node =
-        Node::new(&it.node, Hex::read(&it.jwt_secret)?, me, signer.clone(), Fence::new(&it.data))?;
+    let node = Node::new(&it.node, Hex::read(&it.jwt_secret)?, me, signer.clone())?;
 
     let (store, records) = Store::open(&it.data).wrap_err("cannot open the blocks")?;
+    let fence =
+        Fence::open(&it.data).wrap_err("cannot read fence.json; remove it if it is damaged")?;
     let (history, ballots) = History::replay(chain, store.clone(), records)?;
     let chain = history.chain.subscribe();
     let engine = Engine::start(
@@ -106,7 +107,8 @@ async fn main() -> Result<()> {
     )
     .await?;
     let (found, findings) = mpsc::channel(16);
-    let attending = tokio::spawn(node.attend(chain, it.block_data.map(BlockData::new), found));
+    let attending =
+        tokio::spawn(node.attend(fence, chain, it.block_data.map(BlockData::new), found));
     tokio::select! {
         outcome = Replica::new(history, engine, me, signer).run(findings, it.wanted_validators) => outcome,
         outcome = attending => outcome.wrap_err("the node is no longer attended"),

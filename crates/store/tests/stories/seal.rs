@@ -47,6 +47,11 @@ fn a_wiped_copied_or_older_folder_gets_a_new_id() {
     copy("backup", "data");
     assert_eq!([id("data", 5), id("data", 6)], [5, 5]);
     decide(3);
+    let running = open("data");
+    fs::rename(path("backup").join("verdicts"), path("data").join("verdicts")).unwrap();
+    running.verdicts.sealer().close(4);
+    drop(running);
+    assert_eq!(id("data", 8), 8, "the backup was put in place under a running node");
     fs::remove_dir_all(path("data")).unwrap();
     assert_eq!(id("data", 7), 7);
 }
