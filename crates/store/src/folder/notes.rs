@@ -63,7 +63,8 @@ impl Note {
     /// Writes over it, so that a process that is killed leaves the old note or the new one.
     pub fn write(&self, bytes: &[u8]) -> io::Result<()> {
         if bytes.is_empty() {
-            return fs::remove_file(self.path()?);
+            // A note that stayed in an unfit place would be believed once that is put right.
+            return fs::remove_file(self.place.join(&self.name));
         }
         let file =
             fs::File::options().create(true).truncate(false).write(true).open(self.path()?)?;
@@ -93,5 +94,16 @@ mod tests {
         assert!(one.write(b"one").is_err());
         fs::remove_file(&one.place).unwrap();
         assert!(one.read().is_err() && one.write(b"one").is_ok());
+    }
+
+    #[test]
+    fn a_note_can_be_removed_while_its_place_is_unfit() {
+        let base = tempfile::tempdir_in("/dev/shm").unwrap();
+        let note = Note::below(base.path(), &base.path().metadata().unwrap());
+        let set_mode = |mode| fs::set_permissions(&note.place, fs::Permissions::from_mode(mode));
+        note.write(b"stale").and(set_mode(0o777)).unwrap();
+        _ = note.write(&[]);
+        set_mode(0o700).unwrap();
+        assert!(note.read().is_err());
     }
 }
