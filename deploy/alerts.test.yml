@@ -99,3 +99,19 @@ tests:
           - exp_labels: { instance: dead, severity: page }
             exp_annotations:
               summary: The settlement contract has not followed the chain to its present term, and is dead for good if its own expires. See the relays' logs.
+
+  - name: a durable put that is unknown or has waited long warns, and a busy line does not
+    interval: 1m
+    input_series:
+      - { series: 'larkspur_gateway_longest_wait_seconds{instance="stuck"}', values: 0+60x30 }
+      - { series: 'larkspur_gateway_longest_wait_seconds{instance="busy"}', values: 70x30 }
+      - { series: 'larkspur_gateway_unknown_puts{instance="unknown"}', values: 0x20 1x9 }
+    alert_rule_test:
+      - { eval_time: 19m, alertname: LarkspurPutsStuck, exp_alerts: [] }
+      - eval_time: 28m
+        alertname: LarkspurPutsStuck
+        exp_alerts:
+          - exp_labels: { instance: stuck, severity: warn }
+            exp_annotations: &stuck
+              summary: A durable put is stuck, and its client's later ones may wait for it. The gateway's log names it, and its status says why.
+          - { exp_labels: { instance: unknown, severity: warn }, exp_annotations: *stuck }
