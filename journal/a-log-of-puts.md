@@ -56,6 +56,7 @@ The old code offered it again, and could publish it twice. That is now the opera
 
 `put_model` runs two real gateways on one archive in virtual time. Its 150 seeds with every fault had about 5,000 acknowledged puts, 57 stops of up to 2.5 hours, 294 late writes and 265 restores of the archive (simulated).
 The first seed fails if the log or the spools lack either copy, if offers name no predecessor, or if they outlive their window. A sixth variant, in which a late batch replaces a newer one, was missed by all 150, so only `a_late_batch_of_the_last_run_is_taken_in` guards that.
+Four edits of the planner itself, made by hand and not kept, each failed within the first three seeds: an offer before the last window is settled, a waiting put that does not hold its line, no search at a start, and a window of one slot.
 
 They broke the first build in two ways:
 
@@ -64,6 +65,7 @@ They broke the first build in two ways:
 
 ## Costs
 
+- **The gateway did not shrink.** It has 15,697 lines of source, of which 469 are the migration, and had 15,517 just before.
 - A new put waits for one write of the log before its offer, as it did for its note and the last offer's. A durable one waits for its spool and its record before the 202.
 - A put that is offered in vain adds a line of about 230 bytes to the log in each slot, for good (derived). Behind a put that has no prospect, nothing is offered.
 - The archive deletes nothing, so each batch and each emptied part of a spool stays as an object.

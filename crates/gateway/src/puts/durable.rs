@@ -241,7 +241,7 @@ impl Gateway {
     /// status. It may then be published twice.
     pub async fn retry(&self, client: &Client, id: PutId) -> Result<Option<PutStatus>, PutRefusal> {
         self.amend(client, id, |jobs, put| {
-            if jobs.open(id).is_unknown() {
+            if put.intent == Intent::Hold || jobs.open(id).is_unknown() {
                 self.offer_anew(id, jobs.open(id), put);
             }
         })
