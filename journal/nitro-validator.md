@@ -38,10 +38,11 @@ All are real, on `anvil`, with the case `nitro_pool`.
 | What | Result |
 |---|---|
 | 12 random histories, behind a sound, a lagging, a forked, a pruned and a failing node | Of 2,720 reads, 154 gave the batch, 1,234 said "invalid", 1,332 said "not now", and none was wrong. |
-| 80 such histories | Of 17,584 reads, 871 gave the batch, 7,835 said "invalid", and none was wrong. |
+| The same 12, now that [a verdict waits for finality](bugs/settlement-53.md) | 112 gave the batch, 406 said "invalid", 2,202 said "not now", and none was wrong. |
+| 80 histories, before that | Of 17,584 reads, 871 gave the batch, 7,835 said "invalid", and none was wrong. |
 | The same case without the check of the bridge, of the ancestry, or of the earlier contracts | Each of the three calls a valid batch invalid. |
-| Gas to deploy the validator, and to add a contract | 3,362,000 and 1,886,000 |
-| Requests for one read | 2, or 3 at a node without the batch's state, and 5 more after a failure (derived) |
+| Gas to deploy the validator, and to add a contract | 3,374,000 and 1,886,000 |
+| Requests for one read | 3 for a stored batch and 4 for an invalid one, up to 2 more at a node without old state, and 5 more after a failure (derived) |
 | Lines in `crates/nitro/src`, with their tests | 1,720, from 2,700 |
 
 To mine 8,200 blocks took `anvil` a minute, so the case overrides the number of a call's block instead. It passed once with the real blocks.

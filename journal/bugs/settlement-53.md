@@ -15,7 +15,7 @@ It takes a poster with one Ethereum proposer that signs two blocks, and is slash
 - To wait only if the anchor is a recent block's hash. It can be that of a block which the gateway's node never sees.
 - Nitro's `read-mode = "finalized"` is not its default, and would delay every batch.
 
-**Cost.** A stored batch takes 3 requests in place of 2, and any other 4 to 6. An invalid batch holds its chain's nodes up until it is final, 13 to 19 minutes, which a poster could also do by not posting. A node that lacks the final block's state has stored batches wait as well.
+**Cost.** A stored batch takes 3 requests in place of 2, and an invalid one 4, with up to 2 more at a node without old state. An invalid batch holds its chain's nodes up until it is final, 13 to 19 minutes, which a poster could also do by not posting. A node that lacks the final block's state has stored batches wait as well.
 
 **Test.** `a_proposer_with_two_blocks` in the case `nitro_pool`, and `tests/nitro`.
 
