@@ -9,7 +9,7 @@
 A term that had expired before the gateway was told of it stayed unknown, since it was dropped before it could be archived. It is now archived like any other, and the guide has the consensus client post such terms, as it does old decisions. No source can stand in for a client that does not: anybody can make up a term, even one that hands over to a true one.
 
 But a proof needs only true listings, and no term. A gateway with sources now finds them in every blob of the last hour itself, and gives the proof if a source shows that their root was signed. That source's word decides only whether a true proof is given.
-For an older slot the client adds `?slot=N&root=ROOT`, with the root that its contract has. A source's listings count if they have that root, and are not archived. An expired term's proof is of use only in a contract that has the root, so whoever needs one can name it.
+For an older slot the client adds `?slot=N&root=ROOT`, with the root that its contract has. A source's listings count if they have that root, and are not archived. An expired term's proof is of use only in a contract that has the root, so whoever needs one can name it. `relay COMMITMENT` does so by itself, if the commitment names its slot.
 
 **Test.** The cases `settlement_from_sources`, `settlement_objects` and `settlement_of_an_unknown_term`. The last used to withhold a term that had not expired, which no sound gateway can pass. Its term now really expires, and is then posted. The case `settlement_of_an_unposted_term`, whose client posts no expired term, checks both ways.
 

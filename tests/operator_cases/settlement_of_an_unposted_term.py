@@ -44,6 +44,7 @@ net.port = late.port
 root = net.evm.view(net.contract, "receipt(uint64)", slot)[:32].hex()
 check(net.verifies(net.served(f"{path}?slot={slot}&root=0x{root}")), "with the contract's root it needs no blob")
 check(net.verifies(net.served(f"{path}?root=0x{root}")), "nor a slot, if that is the commitment's own")
+check(net.relay(path.removeprefix("proofs/"), "--patience", 5).returncode == 0, "a relay names that root by itself")
 check(net.status(path) != 200, "and keeps nothing on a client's word")
 for query in f"slot={slot}&root=0x{root[::-1]}", f"slot={slot + 1}&root=0x{root}", f"root=0x{root[::-1]}":
     check(net.status(f"{path}?{query}") not in (0, 200), "a source's listings count only for the root and slot named")

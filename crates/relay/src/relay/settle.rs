@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use larkspur_rollup::commitment::Commitment;
 use larkspur_settlement::{PayloadProof, Term, abi};
-use larkspur_text::json::{Data, Decimal};
-use serde_json::json;
+use larkspur_text::json::{Data, Decimal, Hex};
+use serde_json::{Value, json};
 use tokio::time::{Instant, sleep};
 
 use super::attempts::certificate_of;
@@ -37,6 +37,9 @@ impl Relay<'_> {
         commitment: &Commitment,
         patience: Duration,
     ) -> Result<(PayloadProof, u64)> {
+        if let Some(verified) = self.verify_by_receipt(commitment).await {
+            return Ok(verified);
+        }
         let (mut copies, mut lacking) = self.copies(commitment, patience).await?;
         self.started_at = Instant::now();
         let (mut untroubled_at, mut reached) = (Instant::now(), 0);
@@ -78,6 +81,31 @@ impl Relay<'_> {
         }
     }
 
+    /// The proof of a payload whose root the contract has already, and its gas. That root stands in for the
+    /// certificate, which a gateway lacks if it never knew the term.
+    async fn verify_by_receipt(&self, commitment: &Commitment) -> Option<(PayloadProof, u64)> {
+        let Commitment::Generic(place, _) = commitment else { return None };
+        let receipt =
+            self.contract.read(abi::receipt(place.slot), json!("latest"), abi::parse_receipt);
+        let root = Hex(receipt.await.ok()??.root);
+        let served = get(self.source, format!("proofs/{commitment}?root={root}")).await.ok()?;
+        let proof = proof_in(&served, commitment).ok()?;
+        let gas = self.gas_to_verify(&proof, json!("latest")).await.ok()??;
+        Some((proof, gas))
+    }
+
+    /// The gas with which the contract verifies `proof`, if it does so in this `state`.
+    async fn gas_to_verify(&self, proof: &PayloadProof, state: Value) -> Result<Option<u64>> {
+        let call = abi::verify_payload(proof);
+        if !self.contract.read(call.clone(), state, abi::parse_bool).await? {
+            return Ok(None);
+        }
+        let call = json!([{ "to": self.contract.address, "data": Data(call) }]);
+        let Quantity(gas) =
+            self.wallet.ethereum.request_with_retries("eth_estimateGas", call).await?;
+        Ok(Some(gas))
+    }
+
     /// The publications of a payload that the gateway can prove, and why it cannot prove some other yet.
     async fn copies(
         &self,
@@ -108,11 +136,7 @@ impl Relay<'_> {
         served: &ServedProof,
         patience: Duration,
     ) -> Result<Publication> {
-        let is_asked_for = |proof: &PayloadProof| {
-            [proof.commitment(), Commitment::Keccak(proof.digest())].contains(commitment)
-        };
-        let proof = PayloadProof::from_bytes(&served.proof.0).ok().filter(is_asked_for);
-        let proof = proof.ok_or(RelayError::WrongAnswer)?;
+        let proof = proof_in(served, commitment)?;
         let root: ServedRoot =
             wait_for(self.source, format!("slots/{}", proof.slot()), patience).await?;
         Ok(Publication {
@@ -126,17 +150,13 @@ impl Relay<'_> {
         self.follow_chain(&view.block).await?;
         let (mut open, mut why_not) = (None, RelayError::WrongAnswer);
         for copy @ Publication { proof, term } in copies {
-            let (call, item) = (abi::verify_payload(proof), Item::Root(proof.slot()));
-            if self.contract.read(call.clone(), view.block.state(), abi::parse_bool).await? {
-                let call = json!([{ "to": self.contract.address, "data": Data(call) }]);
-                let Quantity(gas) =
-                    self.wallet.ethereum.request_with_retries("eth_estimateGas", call).await?;
+            if let Some(gas) = self.gas_to_verify(proof, view.block.state()).await? {
                 return Ok(Standing::Verified(copy, gas));
             }
             if self.contract.has_root(proof.slot(), &view.block).await? {
                 why_not = RelayError::WrongAnswer;
             } else if let Some(refusal) = view.refusal_of(term) {
-                why_not = RelayError::Refused(item, refusal);
+                why_not = RelayError::Refused(Item::Root(proof.slot()), refusal);
             } else {
                 open = open.or(Some(copy));
             }
@@ -144,4 +164,15 @@ impl Relay<'_> {
         Ok(open
             .map_or(Standing::Hopeless(why_not), |copy| Standing::Open(copy, view.newest.number)))
     }
+}
+
+/// Reads the proof that a gateway has given for `commitment`.
+fn proof_in(served: &ServedProof, commitment: &Commitment) -> Result<PayloadProof> {
+    let is_asked_for = |proof: &PayloadProof| {
+        [proof.commitment(), Commitment::Keccak(proof.digest())].contains(commitment)
+    };
+    PayloadProof::from_bytes(&served.proof.0)
+        .ok()
+        .filter(is_asked_for)
+        .ok_or(RelayError::WrongAnswer)
 }
