@@ -123,21 +123,33 @@ async fn backed_up(world: &World, shelf: &Arc<Shelf>) -> (Vec<Payload>, BTreeMap
 
 #[tokio::test(start_paused = true)]
 async fn an_old_backup_publishes_nothing_again() {
-    for minutes in [10, 43] {
-        let (world, shelf, files) = world_and_files().await;
-        let (line, backup) = backed_up(&world, &shelf).await;
-        let running = world.start(&shelf, USUAL);
-        sleep(3 * SLOT).await;
-        assert_in_order(&running, &line).await;
-        drop(running);
-        sleep(minutes * 60 * SECOND).await;
-        shelf.disk.lock().objects = backup;
-        files.roll_back(Default::default());
-        let running = world.start(&shelf, USUAL);
-        sleep(40 * SLOT).await;
-        assert!(world.chain.truth().published.values().all(|copies| *copies == 1), "{minutes}");
-        assert_in_order(&running, &line).await;
-    }
+    restore_both_after(10).await;
+    restore_both_after(43).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "known bug puts-55: a second copy after 70 minutes"]
+async fn a_backup_from_before_the_hour_publishes_nothing_again() {
+    restore_both_after(70).await;
+}
+
+async fn restore_both_after(minutes: u32) {
+    let (world, shelf, files) = world_and_files().await;
+    let (line, backup) = backed_up(&world, &shelf).await;
+    let running = world.start(&shelf, USUAL);
+    sleep(3 * SLOT).await;
+    assert_in_order(&running, &line).await;
+    drop(running);
+    sleep(minutes * 60 * SECOND).await;
+    shelf.disk.lock().objects = backup;
+    files.roll_back(Default::default());
+    let running = world.start(&shelf, USUAL);
+    sleep(40 * SLOT).await;
+    assert!(
+        world.chain.truth().published.values().all(|copies| *copies == 1),
+        "a second copy after {minutes} minutes"
+    );
+    assert_in_order(&running, &line).await;
 }
 
 #[tokio::test(start_paused = true)]
