@@ -689,3 +689,117 @@ An independent check read every change to an existing test. Its judgements are m
 
 After that check, the three floods fill their links again: two scenarios name 50 Mbit/s, and `attack-short-floods` sends five times as much. `proof_from_the_archive` demands that the refusal names the true place.
 The crowded hosts stay easier. On default settings the old rates fail, as they did before, and that is the marked [verdict-15](bugs/verdict-15.md).
+
+## Since 4bc85499: the fence and the verdict log
+
+A tester read these, and ran the ones that it restored. The judgements are model-labelled.
+
+| Test | As strict, stricter or weaker, and why |
+|---|---|
+| `borrowed_folder` | As strict: it was byte for byte the text before 39aa47e5 (12.5 s pause). Its wait is now for the metric `latest_slot`, since `status` answers before the machine has the slot and a pause in between gives no verdict. Pause and demands are the same. Nobody else has checked that wait. |
+| `killed_before_the_deadline`, `killed_in_a_late_sync` | Stricter than 4bc85499: byte for byte the text before 1f86f081, and the record is demanded. |
+| `lagging_client` | Was **weaker**: the client kept its record. **Restored**; it failed (runtime-70), and passes now. |
+| `lost_log_far_behind`, `own_boot_record_and_lost_log`, `three_faults`, `builder_signs_twice`, `failover_with_a_*step`, `restarts.rs` | Same demands (`restarts.rs` stricter: all three faults), but **weaker** in history: the client keeps its record. A lost record with a client that lags and a clock that is slow too is stopped only by claims. By design. |
+| `one_key_twice` | As strict with one client, and demands a verdict of the second. **Weaker** with two (`one_key_two_clients`, the limit), by design. |
+| `paused_beside_a_standby`, `failover_and_back`, `jump_after_the_join`, `superseded_log` | Stricter: a verdict is demanded. The first has the same change of wait as `borrowed_folder`. |
+| `late_available`, `tests/chain-interface` | As strict for the new contract: no `available` and no vote, and the control's vote is demanded. |
+| `client_catches_up` | Stricter: no 8 s wait. Its client is dated 420 s back like its node, so that the missed slots are still given to it. |
+| `rolling_restart`, `note_that_fails_later`, `another_chain`, `two_headers_in_a_slow_sync`, `power_cut`, `slow_syncs`, `thin_view`, `network_key_replaced`, `changed_timing`, `long_joins`, `smaller_set_*`, `unmarked_folder_*` | As strict: new names, fields and calls. |
+| `released_client` | **Deleted**. Its client is now refused by design; `fenced_restarts` checks the 400. |
+| `slow_backfill` | Stricter: it waits for readiness again. |
+| `store/tenures` -> `failovers` | Stricter for safety (lag and skew of 20 s together, with a control) and after long breaks. Slightly **weaker** beside a standby: a pause under 7.5 s across the announcement no longer owes the first process a verdict. |
+| `stories/tenure.rs` -> `seal.rs` | Lost the log that is replaced under a running node: **restored**. **Weaker**, not restored: kills start at step 1, not 0 (needs another design), and no unreadable log. |
+| `verdicts.rs` | As strict, but for the tests of two syncs. The log no longer refuses a forgotten or damaged slot by itself (**weaker**); the seal is asserted instead. The size bound is 9% looser. |
+| `resuming.rs`, `repeated_votes.rs` | Stricter for liveness. As strict for safety only together with `api/fence.rs`'s test, since `is_ours` is now an input. |
+| `resuming/claims.rs`, `claims/builders.rs` | **Weaker** with two clients, (cut off, no registrar found, three slots behind, a builder that signs before the start). Not restorable without waiting. |
+| `clock_steps::no_step_before_the_join…`, `runtime::a_step_back_while…` | Gone with the tenure; no rule reads a break's length. |
+| `readiness.rs` | As strict for the ground that remains. The thin view is now 10%, not 50%, since `held` is reachable at 50%. |
+| `simulator::a_node_that_loses_power_as_it_votes…` | As strict: 13 distinct votes, and only an identical repeat after `restart` is allowed. |
+| promise check V13 | As strict for the fence: it excuses only slots that were given to that life. |
+| `repairing::rebuild_from_rows`, `Backlog` literals | As strict on loss; **weaker** for `/health` alone, by design. |
+| `repairs/histories::replace_disks`, `new_disks_*`, `five_new_disks_…` | As strict for the manual's new condition (200 and no unsure slot). **Weaker** for 200 alone on rejected blobs, by design. Four marked tests now pass. |
+| `settling::assert_stay_ready` | As strict for `/health`. It no longer bounds `unsure`; `…after_an_hour_of_rejected_slots` demands that it ends. |
+| `histories/judge.rs` | Stricter for "is ready without"; "is not ready" ignores `unsure`. |
+
+Of the tests that were eased before 4bc85499, three are not restored. `count.rs` demands 99 passing draws of 100, since 100 need the smaller margin that let a count pass on holders that then crash. `crowding.py` has no stranger in the validators' own /16, where nothing is promised.
+`dead_neighbours` has the same load and limit, but from many peers, since a node answers only the last of one peer's hellos.
+
+## Since 4bc85499: settlement and Nitro
+
+A tester read these, and ran the ones that it restored. The judgements are model-labelled.
+
+| Test | Judgement |
+|---|---|
+| `a_handover_goes_at_once_whatever_fails` | Stricter: the same faults, 24 s in place of 450 |
+| `a_root_that_leaves_custody_uncertified_is_reported_lost_…` | As strict: the loss is now at the expiry, and its window is narrower |
+| `older_roots_are_found_at_a_gateway_that_names_no_previous_term`, `a_previous_term_that_the_gateway_cannot_name_…` (deleted) | As strict: their feature is gone, and `a_new_relay_finds_the_puts_of_every_unexpired_term` finds roots 60 terms back |
+| `a_root_that_has_long_been_refused_is_sent_…` | As strict: the same times; the dropped half checked that a root is given up, which no longer happens |
+| `a_root_that_was_gone_is_asked_for_until_its_term_expires` | As strict on loss, with repairs 60 to 3,600 s before the expiry. It bounds no delay, where the old had 6 blocks before a handover that no longer matters |
+| `a_handover_waits_for_finality_only_if_a_term_is_long` (deleted) | As strict: the wait is gone, and the three `a_deep_reorganisation_…` are unchanged, one unmarked |
+| `older_roots_fill_the_gap_…` | As strict: the same undone roots, waiting handover and limit |
+| `settling_one_payload_sends_no_other_root_…` | Stricter: the other two roots must settle afterwards |
+| `roots_from_before_the_contracts_first_term_…` | Stricter: no warning is allowed |
+| The three renamed stories; `a_certificate_that_only_a_dead_source_…` | As strict: the bodies are unchanged, and the last is unmarked |
+| The stories' chain, gateway and provider models | As strict: they lose only `Handover.sol` and `omits_previous` |
+| Vector "the term before the last" | As strict: the rule changed, and five vectors pin the new one |
+| `settlement_after_a_reorganisation` | Stricter: the handover overtakes the root, which must still settle |
+| `settlement_of_a_repeat` | Was weaker (no contract began after the repeat's slot). As strict with the `?after` half, which passes |
+| `settlement_of_an_unposted_term` | Stricter: the same check, unmarked, and `?root` |
+| `settling_by_the_guide.py` | Stricter: no retry; the same bounds on gas |
+| `settlement_halt`, `tests/openapi`, `keyed.py` | As strict: `bridge` for `contract`. The stand-in calls every batch valid, and no user of it tests a verdict |
+| Models of `earlier` and the notes (7 tests), the end of `tests/nitro` | Stricter on reads: real EVMs and released code |
+| `a_replaced_contract_proves_nothing_valid_after_its_last_block` | Was weaker: nothing asked for the validity proof of a replaced contract's batch. **Restored** in `tests/nitro`, with a dispute's read of an adopted contract's batch |
+| `a_lagging_node_empties_no_batch`, `a_pool_that_splits_…`, both `a_forked_node_…`, `an_outage_of_old_state_…`, `a_poster_stalls_no_node_…` | As strict: every routing of the requests that can decide, on real EVMs |
+| `refused_calls_empty_no_batch` | Was weaker: failing nodes were only drawn at random. **Restored:** every routing |
+| `a_lagging_node_proves_no_true_root_invalid`, `only_a_block_from_after_the_call_…`, `nothing_is_stored_for_a_prover_with_another_contract` | Stricter: 1,024 routings for 256, two more cases, and it must fall back |
+| The other unit tests of `nitro` | As strict: the same claims on the new model |
+| `tests/nitro`: "valid for an unknown block", "an unposted whole-word certificate is invalid" | A weaker promise, safely: both are now "not now". Not restored, since only a posted batch gets a verdict |
+| `nitro_within_its_memory` | Was weaker: a stalled reader that was cut off counted as a mere miss, which is what the story guards against. **Restored.** The rest is as strict |
+| `socket.rs`, `unread_pongs`, the sockets in `removed_keys` and `tests/openapi` | Gone with the WebSocket; they guarded nothing else |
+
+That tester changed two more for its own fixes, which nobody else has checked.
+
+| Test | Change |
+|---|---|
+| `tests/nitro` | It mines 64 blocks before it expects "invalid" (or "valid" for a batch that was not stored). "A node needs only its latest state, and no finality" became "…only its latest state": **a weaker promise,** needed by settlement-53, and about that of 4bc85499. New: "not now" before finality, and a stored batch at once. |
+| `nitro_pool` | In the random histories each node, the forked one too, calls its head final. Seeds, counts and the threshold are unchanged, but fewer reads decide (518 of 2,720, from 1,388). Every routing of 6 requests in place of 4, without repeats. It still fails if the contract's check of ancestry is removed (run). Three new stories, each seen to fail on the old code. |
+
+## Since 4bc85499: puts, restores and networks
+
+An independent check read these. Its judgements are model-labelled, and rest on no run.
+
+| Test | How its successor compares |
+|---|---|
+| `an_old_backup_publishes_nothing_again` | **Weaker.** The 70-minute case went, because the gateway now publishes twice in it. The others wait 40 slots, for 20. |
+| `a_repeat_is_acknowledged_only_for_a_synced_file`, the power cuts of `put_model` | **Weaker.** Gone with no successor, though an append can still be unsynced. |
+| `put_model` | Stricter in its three old sets: no put may fail, statuses are held against the chain, and a restore excuses no charge or order. A fourth set and five weakened variants are new. **Weaker:** a published put may get 404 at a gateway that did not acknowledge it. The fourth set checks no order or commitment of a put after both copies have gone back. |
+| `only_blobs_from_before_a_loss_of_notes_are_kept_whole`, `late_decisions_neither_feign_nor_hide_an_unattended_archive` | **Weaker.** Their successors demand that only the archive's own namespaces are kept, so repeats of others' puts and forgotten namespaces are not saved. |
+| `a_put_that_{backups,snapshots}_of_both_folders_lack_is_saved_or_reported`, `archive_rolled_back` | Stricter. The put must be saved, with no false alarm. |
+| `a_backup_from_before_identities_is_taken`, `…_after_a_newcomer` | **Weaker.** Both need `adopt-archive`. |
+| `the_first_start_after_an_upgrade_notices_an_empty_archive` | Stricter for an empty archive, as `no_gateway_names_an_empty_archive`. The true one needs that command. |
+| `the_queue_of_the_last_release_goes_before_new_puts`, `a_repeat_that_the_last_release_has_queued_is_published`, `a_young_put_of_the_last_release_outlasts_a_wipe` | **Weaker,** by design. Such a put waits for a retry, and later ones pass it. `a_queue_is_taken_in_once_from_either_folder` keeps the order for young puts of 4bc85499. |
+| `a_failure_that_cannot_be_read_still_counts`, `a_damaged_mirror_fails_one_put_and_hides_no_other` | **Weaker.** No test gives the migration a damaged or unreadable queue, or such a failure of a queued put. None has a damaged batch without a copy. |
+| `outcomes_from_before_an_upgrade_outlast_a_restore` | **Weaker.** It removes files that no longer exist, and so tests no upgrade. |
+| `a_damaged_outcome_is_repaired_whether_or_not_anybody_asks`, `a_damaged_failure_beside_a_success_…`, the failure in `outcomes_outlast_a_restore_of_the_archive` | **Weaker.** Nothing damages or loses `puts/ended`, or restores the archive after a checkpoint. |
+| `an_offer_whose_note_cannot_be_read_is_not_denied` | **Weaker.** The file must become readable before 404s return. |
+| `an_offer_from_before_an_hours_outage_stalls_no_line` | **Weaker,** by design. The line stalls until a retry. The control has 40 slots, for 10. |
+| `a_put_that_never_fits_does_not_hold_up_its_line` | **Weaker.** It holds its line by design, and the two cases in which it is published after a busy spell went. |
+| `a_damaged_file_fails_its_durable_put_and_holds_up_no_other` | **Weaker,** by design. It holds its line until its bytes come again. |
+| `a_standby_keeps_its_order_across_a_restart`, the second client in `lines_outlast_a_wipe_and_a_restore` and `a_slow_copy_of_a_live_folder_hides_no_put` | **Weaker,** by design. A second client's put of queued bytes is no longer durable. |
+| `no_put_is_acknowledged_before_a_slower_one_ahead` | **Weaker.** Its successor holds up no write. |
+| `a_restarted_gateway_neither_denies_nor_publishes_twice_…` | **Weaker** only if both folders go back: a start no longer doubts every payload for two slots. |
+| `a_lost_label_and_count_are_written_again`, `a_{label,part}_that_a_late_write_empties_…` | Stricter in kinds of damage. **Weaker** in time: 30 slots, for 2. |
+| `the_mirror_does_not_grow_with_time`, `the_notes_of_offers_…_do_not_pile_up` | **Weaker.** The archive's log grows for good. Spools are shown to be emptied, and a start's reads to be bounded. |
+| `a_queue_is_read_from_an_archive_that_is_mounted_late`, `no_cell_of_a_foreign_archive_is_overwritten` | As strict on loss, in `a_mount_amid_a_put_overwrites_no_queued_one` and `an_unmounted_archive_denies_no_durable_put`. |
+| `a_failing_disk_refills_no_quota` | As strict on the quota. It takes any refusal. |
+| The tests that a restore revives no failed put, `a_failed_put_stays_failed_…`, `a_durable_put_that_no_blob_takes_fails_…`, `a_repeat_that_fails_is_not_reported_as_published` | Gone with failures. The `…_changes_no_status` tests and `a_repeat_after_half_an_hour_…` play those faults, and demand one copy, in order. `a_failure_stands_unless_the_put_was_repeated` has the old failures. |
+| `an_original_data_dir_keeps_its_queue_over_a_long_stop`, `an_unreadable_cell_is_waited_for`, `a_cell_outlasts_a_long_outage`, `a_damaged_file_is_read_from_its_cell`, `a_bad_sector_in_the_mirror_…`, `a_burst_shares_…`, `a_put_with_no_trail_…`, `an_old_trail_confirms_no_new_put` | As strict, on the log. |
+| `repeats_on_a_slow_store_publish_nothing`, `a_put_is_never_expected_after_the_slot_that_has_it`, `a_probe_that_was_never_written_denies_no_outcome`, the charges, `an_object_of_every_kind_…`, `fetched_history_…`, `overload`, the seeded histories of retrieval | As strict. The seeds take other courses, since each archive draws an identity. |
+| The unit tests of quotas | As strict, with `a_quota_keeps_its_debt`, but for a migrated hold that is still open. |
+| `a_chain_that_is_slower_than_its_slots_has_404s` | Stricter: unmarked, with one more gap. |
+| The tests of tickets, stamps and resting cells, `a_write_tells_that_it_was_repeated`, `renewals_do_not_fill_…`, `a_step_back_while_the_process_starts_…`, `a_step_of_this_clock_after_a_reading_…` | They tested deleted code. Only a reset still shows that S3 repeats a write. |
+| `a_socket_on_every_address_…`, `a_port_is_mute_…`, discovery's others | As strict. `a_datagram_that_the_kernel_refuses_is_counted` has the count. |
+| `damaged_archive`, `older_archive`, `unfit_store`, `host_without_ipv6`, `removed_keys`, `nat_by_address_restarted`, the harness | As strict, less the WebSocket. The harness adopts an archive only before its first start. |
+| `network_key_replaced` | Slightly weaker. It demands a recorded ground, which a late verdict has too. |
+
+The 70-minute case is back, as the marked test of [puts-55](bugs/puts-55.md).
