@@ -21,6 +21,7 @@ that the chain named at a second address stood by for ever. IPv4 is now asked fo
 
 discv5 does its own sending, with no source address. It gets a second socket on the same port, bound to the announced address while that is local, and is started again when that changes.
 Its peers ask only at the address in its record. **Left:** where a NAT maps `public_ip` to a host's second private address, only `link.listen` can tell discovery which that is.
+A public address is [not forced on a private network](bugs/outside-15.md).
 
 ## A node's own address
 
@@ -42,7 +43,7 @@ Hellos [must leave from a second port](at-home.md#a-closed-nat-looks-open), whic
 | Fall back to the main port after a refusal | A provider's firewall refuses nothing that the kernel sees. |
 | **Discovery's port** | No peer sends to it from its protocol port, so a NAT still takes such a hello for a stranger's. `tests/at-home` passes unchanged. |
 
-Hellos have a socket of their own on that port, so those to dead neighbours do not hold up discv5. A node without discovery has no second documented port, and keeps an ephemeral one.
+Hellos have a socket of their own on that port, so those to dead neighbours do not hold up discv5. A node without discovery has no second documented port, and keeps an ephemeral one, as does [an IP family without it](bugs/outside-14.md).
 So do gateways, whose many reads at once would have to share the answers. A builder makes one read at a time, of its predecessor's table, so that uses its main port: the kernel steers readers' envelopes to a second socket.
  A refused send is logged with its port and its cause, once a minute for each cause.
 

@@ -8,7 +8,9 @@
 //! | probe | [`PROBE`] (16), a token (16), the length of its echo (2, little-endian), and any padding |
 //! | echo | [`ECHO`] (16), the token, and zeros up to that length |
 //!
-//! Invariant: an echo has at most three times the bytes of its probe, whose source is not proven.
+//! Invariants:
+//! - An echo has at most three times the bytes of its probe, whose source is not proven.
+//! - An address gets a long probe only once it has echoed a short one, since a record can name anybody's.
 
 use std::collections::HashMap;
 use std::net::SocketAddr;
@@ -65,13 +67,15 @@ impl Service {
         direction: Direction,
         bytes: usize,
     ) -> Option<Passage> {
+        timeout(PATIENCE, self.probe(peer, direction, SHORT_BYTES)).await.ok()?.ok()?;
         Some(match self.longest_of(peer, direction, &[bytes], 0).await? {
             Some(_) => Passage::Clear,
             None => Passage::Narrow,
         })
     }
 
-    /// The longest datagram of up to `bytes` that gets through, unless `peer` stops answering.
+    /// The longest datagram of up to `bytes` that gets through, unless `peer` stops answering. It must have
+    /// shown a [passage](Self::passage).
     pub async fn widest(
         &self,
         peer: SocketAddr,
@@ -109,9 +113,9 @@ impl Service {
             } else {
                 silences = silences.checked_sub(1)?;
             }
-            let echoed = long
-                .into_iter()
-                .map(async |(length, echo)| timeout(REORDERING, echo).await.ok().map(|_| length));
+            let echoed = long.into_iter().map(|(length, echo)| async move {
+                timeout(REORDERING, echo).await.ok().map(|_| length)
+            });
             longest = join_all(echoed).await.into_iter().fold(longest, Option::max);
         }
         Some(longest)
@@ -175,7 +179,21 @@ fn echo_of(frame: &[u8]) -> Option<Vec<u8>> {
 
 #[cfg(test)]
 mod tests {
+    use std::net::UdpSocket;
+
     use super::*;
+    use crate::service::tests::service;
+
+    #[tokio::test]
+    async fn a_silent_address_gets_only_a_short_probe() {
+        let ((service, _), silent) = (service(1).await, UdpSocket::bind("127.0.0.1:0").unwrap());
+        for direction in [Direction::Up, Direction::Down] {
+            let passage = service.passage(silent.local_addr().unwrap(), direction, 1441).await;
+            assert_eq!((passage, silent.recv(&mut [0; 2000]).unwrap()), (None, SHORT_BYTES));
+        }
+        silent.set_nonblocking(true).unwrap();
+        assert!(silent.recv(&mut [0; 2000]).is_err());
+    }
 
     #[test]
     fn a_probe_pays_for_a_third_of_its_echo() {

@@ -122,7 +122,8 @@ impl Service {
 
     /// Sends `bytes` to an address that an asker has named, and says whether they have left.
     pub(super) fn dial(&self, to: SocketAddr, bytes: &[u8]) -> bool {
-        !self.own().shuns(to) && self.side_port.lock().send(to, bytes.to_vec().into())
+        let is_in_reach = self.has_family_of(to) && !self.own().shuns(to);
+        is_in_reach && self.side_port.lock().send(to, bytes.to_vec().into())
     }
 
     /// The rate in Mbit/s at which a burst gets between this machine and `peer`. The answers are

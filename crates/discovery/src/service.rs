@@ -270,8 +270,12 @@ impl Service {
 
     /// The addresses of `peer`'s discovery in all the families that it shares with this machine.
     pub fn addresses_of(&self, peer: &Enr) -> Addresses {
-        let families = self.running().families;
-        record::discovery(peer).iter().filter(|&it| families.like(it).is_some()).collect()
+        record::discovery(peer).iter().filter(|&address| self.has_family_of(address)).collect()
+    }
+
+    /// Whether this machine's discovery can send in the IP family of `address`.
+    pub(super) fn has_family_of(&self, address: SocketAddr) -> bool {
+        self.running().families.like(address).is_some()
     }
 
     /// Whether this machine would talk to `peer` at an IP address that its validator has proven. A

@@ -117,12 +117,19 @@ impl Udp {
     }
 
     /// Sends as a stranger from the port of the [shared](bind_shared) `sockets`, and no longer from one that
-    /// the system has chosen and that no firewall knows.
+    /// the system has chosen and that no firewall knows. That one remains for the peers that those cannot
+    /// reach: in another IP family, or off the loopback interface.
     pub fn send_aside_from<'a>(
         &mut self,
         sockets: impl IntoIterator<Item = &'a UdpSocket>,
     ) -> io::Result<()> {
-        self.side_port = SidePort::new(sockets, self.local_addresses(), self.socket.refusals())?;
+        let stays_on_host = self.address()?.ip().is_loopback();
+        let reaches_peers = |socket: &&UdpSocket| {
+            stays_on_host || socket.local_addr().is_ok_and(|bound| !bound.ip().is_loopback())
+        };
+        let sockets = sockets.into_iter().filter(reaches_peers);
+        let preferred = SidePort::new(sockets, self.local_addresses(), self.socket.refusals())?;
+        self.side_port.prefer(preferred);
         Ok(())
     }
 

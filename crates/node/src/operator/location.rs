@@ -39,7 +39,12 @@ pub(super) fn bindable(address: SocketAddr) -> SocketAddr {
 pub(super) fn discovery_sockets(config: &Config) -> Result<Option<Sockets>, InvalidSetting> {
     let Some(listen) = config.discovery.address() else { return Ok(None) };
     let unusable = |error| InvalidSetting::new("discovery.listen", format!("{listen}: {error}"));
-    Sockets::bind(bindable(listen)).map(Some).map_err(unusable)
+    Ok(Some(Sockets::bind(bindable(listen)).map_err(unusable)?.reaching(boot_addresses(config)?)))
+}
+
+fn boot_addresses(config: &Config) -> Result<Vec<SocketAddr>, InvalidSetting> {
+    let records = config.discovery.boot_records()?;
+    Ok(records.iter().flat_map(|boot| record::discovery(boot).iter()).collect())
 }
 
 /// A locator for a member whose protocol socket is at `bound`, and whose discovery has that port.
@@ -55,8 +60,7 @@ pub(super) fn locator(
         discovery_port.map(|local| Port { local, public: config.discovery.public_port });
     let ports = [protocol].into_iter().chain(discovery).collect();
     let (listen, public_ip) = (bound.ip(), config.link.public_ip);
-    let boot = config.discovery.boot_records()?;
-    let boot = boot.iter().flat_map(|it| record::discovery(it).iter()).map(|it| it.ip()).collect();
+    let boot = boot_addresses(config)?.iter().map(SocketAddr::ip).collect();
     Ok(Locator::new(Settings { listen, public_ip, ports, boot, maps_ports }, secret))
 }
 

@@ -6,6 +6,7 @@ use std::net::{SocketAddr, UdpSocket};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use socket2::SockRef;
 
 use super::outbox::Outbox;
 use super::ports::twin_of;
@@ -15,11 +16,19 @@ use super::sources::LocalAddresses;
 /// The sending half of a port that is read elsewhere, or not at all.
 #[derive(Debug)]
 pub struct SidePort {
-    /// An outbox for each socket of the port, with whether that is one of IPv6.
-    outboxes: Vec<(bool, Outbox)>,
+    /// The first that serves an IP family is used for it.
+    exits: Vec<Exit>,
     local: LocalAddresses,
-    /// The sockets themselves. While they are open, nothing arrives at their twins.
-    _sockets: Vec<UdpSocket>,
+}
+
+/// One socket of a side port.
+#[derive(Debug)]
+struct Exit {
+    /// Whether it can send in IPv4, and in IPv6.
+    serves: [bool; 2],
+    outbox: Outbox,
+    /// The socket itself. While it is open, nothing arrives at its twins.
+    _socket: UdpSocket,
 }
 
 impl SidePort {
@@ -29,21 +38,26 @@ impl SidePort {
         local: LocalAddresses,
         refusals: &Arc<Refusals>,
     ) -> io::Result<Self> {
-        let (mut outboxes, mut kept) = (Vec::new(), Vec::new());
-        for socket in sockets {
+        let exit = |socket: &UdpSocket| {
+            let is_ipv6 = socket.local_addr()?.is_ipv6();
+            let serves = [!is_ipv6 || !SockRef::from(socket).only_v6()?, is_ipv6];
             let outbox = Outbox::aside(Arc::new(twin_of(socket)?), refusals.clone());
-            outboxes.push((socket.local_addr()?.is_ipv6(), outbox));
-            kept.push(socket.try_clone()?);
-        }
-        // A socket of IPv4 is the first choice for that family, and one of IPv6 may serve both.
-        outboxes.sort_by_key(|&(is_ipv6, _)| is_ipv6);
-        Ok(Self { outboxes, local, _sockets: kept })
+            Ok(Exit { serves, outbox, _socket: socket.try_clone()? })
+        };
+        Ok(Self { exits: sockets.into_iter().map(exit).collect::<io::Result<_>>()?, local })
+    }
+
+    /// Sends from the `preferred` port in the IP families that it has, and as before in any other.
+    pub(crate) fn prefer(&mut self, preferred: Self) {
+        let lacks = |family: usize| preferred.exits.iter().all(|exit| !exit.serves[family]);
+        self.exits.retain(|exit| (0..2).any(|family| exit.serves[family] && lacks(family)));
+        self.exits.splice(..0, preferred.exits);
     }
 
     /// Sends a datagram at once, and says whether the kernel has taken it.
     pub fn send(&mut self, to: SocketAddr, bytes: Bytes) -> bool {
-        let usable = self.outboxes.iter_mut().find(|(is_ipv6, _)| *is_ipv6 || to.is_ipv4());
-        usable.is_some_and(|(_, outbox)| {
+        let usable = self.exits.iter_mut().find(|exit| exit.serves[usize::from(to.is_ipv6())]);
+        usable.is_some_and(|Exit { outbox, .. }| {
             outbox.send(to, self.local.towards(to), bytes);
             outbox.flush()
         })

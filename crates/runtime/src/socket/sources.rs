@@ -4,7 +4,8 @@
 //! another. But readers, NATs and firewalls take an answer only from the address that was asked.
 //!
 //! Invariant: an answer leaves from the address at which its recipient last asked. All else leaves from the
-//! address that this machine announces, for as long as that is on one of its interfaces.
+//! address that this machine announces, for as long as that is on one of its interfaces. A public one is not used
+//! towards a private network, since tunnels and clouds drop what enters those from a foreign address.
 
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
@@ -54,10 +55,15 @@ impl LocalAddresses {
         *self.0.write() = addresses;
     }
 
-    /// The one from which to send `to` an address, if there is one in that family.
+    /// The one from which to send `to` an address, if not the system's choice.
     pub(crate) fn towards(&self, to: SocketAddr) -> Option<IpAddr> {
-        self.0.read().like(to).map(|own| own.ip())
+        source_among(*self.0.read(), to)
     }
+}
+
+/// The one of the `local` addresses from which to send `to` a peer that has not asked at another.
+fn source_among(local: Addresses, to: SocketAddr) -> Option<IpAddr> {
+    local.like(to).filter(|_| !local.shuns(to)).map(|own| own.ip())
 }
 
 /// Chooses the source of each datagram of one socket.
@@ -89,12 +95,12 @@ impl Sources {
         self.asked_at.peek(&to).copied().or(announced)
     }
 
-    /// The announced address in the family of `peer`. A change ends what was known of the old ones.
+    /// The announced address, if that is used towards `peer`. A change ends what was known of the old ones.
     fn announced(&mut self, peer: SocketAddr) -> Option<IpAddr> {
         let local = *self.local.0.read();
         if std::mem::replace(&mut self.known, local) != local {
             self.asked_at.clear();
         }
-        local.like(peer).map(|own| own.ip())
+        source_among(local, peer)
     }
 }

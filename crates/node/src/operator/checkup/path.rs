@@ -32,7 +32,8 @@ pub(super) async fn check_path(
     (peers, witnesses): (&[Enr], usize),
     side: Side,
 ) -> Finding {
-    let bytes = longest_datagram(side);
+    // Counted over both families, or the only peer in one would blame its own narrow path on this machine.
+    let (bytes, witnesses) = (longest_datagram(side), witnesses.min(peers.len()));
     let addresses = peers.iter().flat_map(|peer| service.addresses_of(peer).iter());
     let (ipv4, ipv6): (Vec<_>, Vec<_>) = addresses.partition(SocketAddr::is_ipv4);
     let ways = [&ipv4, &ipv6].map(|peers| [(peers, Direction::Up), (peers, Direction::Down)]);
@@ -71,7 +72,7 @@ async fn probe(
             None => {}
         }
     }
-    let &peer = narrow.last().filter(|_| narrow.len() >= witnesses.min(peers.len()))?;
+    let &peer = narrow.last().filter(|_| narrow.len() >= witnesses)?;
     let headers = headers_bytes(peer);
     let carries = match service.widest(peer, direction, bytes).await {
         Some(widest) if widest == bytes => return Some(Ok(())),
@@ -87,7 +88,56 @@ async fn probe(
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
+    use larkspur_chain_view::finding::Outcome;
+    use larkspur_chain_view::location::Location;
+    use larkspur_discovery::Sockets;
+    use larkspur_runtime::tasks;
+    use larkspur_wire::Validator;
+    use tokio::net::UdpSocket;
+
     use super::*;
+
+    /// The record of a peer at `listen` that gets only probes of up to `bytes_max`. The `service` signs it.
+    async fn peer(service: &Service, listen: &str, bytes_max: usize) -> Enr {
+        let socket = UdpSocket::bind(listen).await.unwrap();
+        let address = socket.local_addr().unwrap().into();
+        tasks::errand(async move {
+            let mut probe = [0; 2000];
+            while let Ok((length, from)) = socket.recv_from(&mut probe).await {
+                let echo = [b"larkspur/path/1!", &probe[16..64]].concat();
+                if length <= bytes_max {
+                    socket.send_to(&echo, from).await.unwrap();
+                }
+            }
+        });
+        service.publish(Validator(1), address, address).parse().unwrap()
+    }
+
+    #[tokio::test]
+    async fn one_narrow_peer_fails_the_check_only_if_there_is_no_other() {
+        let protocol = ["127.0.0.1:1", "[::1]:1"].iter().map(|own| own.parse().unwrap()).collect();
+        let sockets = Sockets::bind("[::]:0".parse().unwrap()).unwrap();
+        let location = Location { protocol, ..Location::default() };
+        let (service, events) = Service::start(sockets, [1; 32], &location).await.unwrap();
+        let service = Arc::new(service);
+        let listener = service.clone();
+        tasks::errand(async move { listener.take_echoes(events).await });
+        let peers =
+            [peer(&service, "[::1]:0", 1400).await, peer(&service, "127.0.0.1:0", 2000).await];
+        for (peers, expected) in [(&peers[..1], Outcome::Failed), (&peers[..], Outcome::Passed)] {
+            // On a busy machine an echo can be too late.
+            let mut outcome = Outcome::Unknown;
+            for _ in 0..20 {
+                outcome = check_path(&service, (peers, 2), Side::FULL).await.outcome;
+                if outcome != Outcome::Unknown {
+                    break;
+                }
+            }
+            assert_eq!(outcome, expected);
+        }
+    }
 
     #[test]
     fn the_longest_datagram_of_a_full_grid_is_a_seed() {
