@@ -51,3 +51,16 @@ To keep that field and add a flag lost: a client that polls would go on taking a
 
 Old logs are read by one migration. A provisional record without its final one is dropped. It was never given out, and the original of a backup may have finished it either way.
 The format of a record is unchanged, so 4bc85499 still reads a log that has been migrated.
+
+## At full size
+
+*Simulated*, with the measured world, on fresh seeds (77101 to 77103), old and new in turn. The new program is a97d7090, which also lacks trusted silence, runs claims, and interleaves strands. These are all the runs.
+Each was cut at 4.1 s, so the checks that need the rest of the slot failed in both, as did `honest_share` against 60% ([storm-2](bugs/storm-2.md)). Every member was on time in each.
+
+| The committee's p99, ms | 4bc85499 | New |
+|---|---|---|
+| `attack-ruthless-turncoats` | 3,020; 3,108; 3,102 | 2,960; **3,118**; 3,098 |
+| `hostile-ruthless` | 2,856; 2,862; 2,927 | 2,883; 2,863; not run |
+| `calm` | 1,055; 1,072; 1,073 | 1,058; 1,074; 1,070 |
+
+The changes are within the spread between seeds. No honest node said "available" in `victims` (two whole slots, every check passed), or in one cut slot each of `staked-victims`, `victims-third` and `eclipse`.
