@@ -5,6 +5,7 @@ mod confirming;
 mod custodian;
 mod declining;
 mod member;
+mod upset;
 
 use std::collections::{BTreeMap, BTreeSet};
 
