@@ -38,7 +38,7 @@ pub struct Judge {
 }
 
 impl Judge {
-    /// Whether the node has said that it is ready. The peers never answer about the rejected slots, so it may be unsure.
+    /// Whether the node has said that it is ready. It may be unsure until peers deny the rejected slots.
     fn is_ready(&self) -> bool {
         matches!(self.backlog, Some(Backlog { pending: 0, lost: 0, .. }))
     }
@@ -154,6 +154,10 @@ impl World<'_> {
 
     /// What the node has yet to make good, now that the faults have ended.
     pub fn shortfall(&self) -> Option<String> {
+        let unsure = self.judge.backlog.map_or(0, |backlog| backlog.unsure);
+        if self.peers.deny_rejected && unsure > 0 {
+            return Some(format!("in the end it is still unsure of {unsure} denied slots"));
+        }
         (0..BLOBS).find_map(|slot| {
             let blob = &self.cast.blobs[slot as usize][0];
             let is_served = self.peers.honest == Conduct::Serving;

@@ -1,7 +1,8 @@
 //! One node on the real store, in seeded histories of faults, rival headers and late decisions.
 //!
 //! Throughout, no answer is wrong and nothing of an accepted blob leaves the disk. Once the faults
-//! have ended, the node gets back all that its peers have, and hands on all that they lack.
+//! have ended, the node gets back all that its peers have, and hands on all that they lack. Once
+//! they have denied the rejected slots, it is unsure of none.
 //! `SEEDS=a..b` chooses the histories, and `TRACE=1` tells them.
 
 mod judge;
@@ -39,6 +40,7 @@ fn histories_catch_planted_bugs() {
         (Plant::BlobsAreListedOnce, "has not handed on"),
         (Plant::FailedReadsAreMissingFiles, "has lost"),
         (Plant::DecisionsAreIgnored, "serves a rival"),
+        (Plant::DenialsAreIgnored, "is still unsure"),
     ] {
         let play = |seed| World::new(&cast, seed, Some(plant)).run();
         let is_caught = |seed| play(seed).is_err_and(|it| it.contains(complaint));

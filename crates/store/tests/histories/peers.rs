@@ -24,6 +24,8 @@ pub enum Conduct {
 pub struct Peers {
     pub honest: Conduct,
     pub colluders: Conduct,
+    /// Whether honest peers say that the rejected slots have no blob. Otherwise nobody answers about those.
+    pub deny_rejected: bool,
     /// The pairs of the true blobs that each honest custodian has been handed.
     handed: BTreeMap<(u64, Who, LineId), BTreeSet<u16>>,
 }
@@ -34,7 +36,8 @@ fn colludes(who: Who) -> bool {
 
 impl Peers {
     pub fn new() -> Self {
-        Self { honest: Conduct::Serving, colluders: Conduct::Silent, handed: BTreeMap::new() }
+        let (honest, colluders) = (Conduct::Serving, Conduct::Silent);
+        Self { honest, colluders, deny_rejected: false, handed: BTreeMap::new() }
     }
 
     /// How many columns of `blob` honest custodians have been handed.
@@ -71,7 +74,14 @@ fn answers(blob: &Fixtures, request: &Message) -> Vec<Message> {
 impl World<'_> {
     /// Has `who` take in what the node has sent it.
     pub fn hear(&mut self, who: Who, message: &Message) {
-        let Some(slot) = message.slot().filter(|&slot| slot < BLOBS) else { return };
+        let Some(slot) = message.slot() else { return };
+        if slot >= BLOBS {
+            let is_request = matches!(message, Message::Fetch(_) | Message::FetchPages { .. });
+            if is_request && self.peers.deny_rejected && !colludes(who) {
+                self.say(who, &Message::Decline { slot, reason: Declined::Absent });
+            }
+            return;
+        }
         let [blob, rival] = &self.cast.blobs[slot as usize];
         let conduct = if colludes(who) { self.peers.colluders } else { self.peers.honest };
         let said = match (conduct, message) {

@@ -60,7 +60,7 @@ impl Cast {
     }
 }
 
-/// A bug between the node and its disk or its chain, which some history must catch.
+/// A bug between the node and its disk, its chain or its peers, which some history must catch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Plant {
     FailedSavesCount,
@@ -68,6 +68,7 @@ pub enum Plant {
     BlobsAreListedOnce,
     FailedReadsAreMissingFiles,
     DecisionsAreIgnored,
+    DenialsAreIgnored,
 }
 
 /// Something that is due to happen.
@@ -164,6 +165,15 @@ impl<'a> World<'a> {
         self.peers.honest = *[Conduct::Serving, Conduct::Lacking].choose(&mut self.rng).unwrap();
         self.trace(format_args!("the faults end, and honest peers are {:?}", self.peers.honest));
         self.read.clear();
+        self.recover()?;
+
+        self.trace(format_args!("honest peers deny the rejected slots"));
+        self.peers.deny_rejected = true;
+        self.recover()
+    }
+
+    /// Runs until the node has no shortfall, which may take it [`GRACE`].
+    fn recover(&mut self) -> Result<(), String> {
         let end = self.now + GRACE;
         loop {
             self.run_until(self.now + SLOT);
@@ -219,6 +229,10 @@ impl<'a> World<'a> {
 
     /// Has `who` say something to the node.
     pub fn say(&mut self, who: Who, message: &Message) {
+        let is_denial = matches!(message, Message::Decline { slot: BLOBS.., .. });
+        if is_denial && self.plant == Some(Plant::DenialsAreIgnored) {
+            return;
+        }
         let bytes = self.cast.channels[who].encode(self.epoch, self.steps_made as u16, message);
         let datagram = Input::datagram(self.cast.population.address(who), bytes);
         self.at(self.now + ms(40), Step::Give(datagram));

@@ -1,7 +1,7 @@
 //! Slots that never had a blob keep no node unready for long, although some peers are silent. A rejected one that
-//! may have had a blob counts as unsure.
+//! may have had a blob counts as unsure, until enough validators have denied it or its custody has ended.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use larkspur_protocol::{Backlog, Input};
 use larkspur_store::Folder;
@@ -10,24 +10,37 @@ use larkspur_wire::{Cells, Message, SLOT, SlotInfo, Time, Timing, ValidatorSet};
 use crate::net::{TestNet, identity};
 use crate::{READY, message, network, set, timing};
 
+/// Asserts that the `nodes` are ready in each of those `seconds`, and unsure of no slot.
 fn assert_stay_ready(net: &mut TestNet, nodes: Range<usize>, seconds: Range<u64>) {
+    assert_stay_ready_but_unsure(net, nodes, seconds, 0..=0);
+}
+
+/// The same for nodes that are unsure of so many `slots`.
+fn assert_stay_ready_but_unsure(
+    net: &mut TestNet,
+    nodes: Range<usize>,
+    seconds: Range<u64>,
+    slots: RangeInclusive<usize>,
+) {
     for second in seconds {
         net.run_until(second);
         for who in nodes.clone() {
-            let Backlog { pending, lost, .. } = net.hosts[who].backlog;
+            let Backlog { pending, lost, unsure } = net.hosts[who].backlog;
             assert_eq!((pending, lost), (0, 0), "node {who} is unready at {second} s");
+            assert!(slots.contains(&unsure), "node {who} is unsure of {unsure} at {second} s");
         }
     }
 }
 
-/// All but one of `size` validators first start after the chain's second slot.
+/// All but one of `size` validators first start after the chain's second slot. Only the missing one could deny those
+/// two.
 fn launch_with_one_down(size: usize) -> TestNet {
     let mut net = network(0, Timing::DEFAULT, [set(0, 0..size)]);
     (0..size).for_each(|who| net.hosts[who].is_down = true);
     net.run_until(22);
     net.lengths = vec![1000; 20];
     (1..size).for_each(|who| net.wipe(who));
-    assert_stay_ready(&mut net, 1..size, 72..96);
+    assert_stay_ready_but_unsure(&mut net, 1..size, 72..96, 2..=2);
     net
 }
 
@@ -39,7 +52,9 @@ fn a_new_network_gets_ready_with_a_twentieth_down() {
 
 #[test]
 fn a_new_network_of_four_gets_ready_with_one_down() {
-    launch_with_one_down(4);
+    let mut net = launch_with_one_down(4);
+    // The custody of the two slots has ended by then.
+    assert_stay_ready(&mut net, 1..4, 3636..3660);
 }
 
 #[test]
@@ -178,7 +193,9 @@ fn rich_validators_fetch_what_only_poor_ones_have_once_those_are_back() {
 fn a_validator_that_starts_late_makes_nobody_unready() {
     let mut net = launch_with_one_down(20);
     net.wipe(0);
-    assert_stay_ready(&mut net, 1..20, 96..132);
+    assert_stay_ready_but_unsure(&mut net, 1..20, 96..120, 0..=2);
+    assert_stay_ready(&mut net, 1..20, 120..132);
+    assert_stay_ready(&mut net, 0..20, 144..156);
 }
 
 #[test]
@@ -228,7 +245,8 @@ fn a_node_stays_ready_just_after_a_restart_with_a_shorter_deadline() {
     net.run_until(24);
     net.chain.network.timing = timing(12, 2);
     net.restart(0, 0);
-    assert_stay_ready(&mut net, 0..1, 27..36);
+    assert_stay_ready_but_unsure(&mut net, 0..1, 27..36, 0..=1);
+    assert_stay_ready(&mut net, 0..1, 36..48);
 }
 
 #[test]
@@ -245,18 +263,34 @@ fn a_restart_does_not_wait_again_for_undecided_slots_without_a_blob() {
     }
 }
 
-#[test]
-fn a_withheld_blob_leaves_nodes_ready_among_silent_colluders() {
-    let mut net = network(2, Timing::DEFAULT, [set(0, 0..10)]);
+/// All but the `honest` of `size` validators fall silent, and the builder then withholds one blob.
+fn withhold_among_silent(honest: usize, size: usize) -> TestNet {
+    let mut net = network(2, Timing::DEFAULT, [set(0, 0..size)]);
     net.run_until(23);
-    (4..10).for_each(|who| net.hosts[who].is_down = true);
+    (honest..size).for_each(|who| net.hosts[who].is_down = true);
     net.run_until(35);
     net.lengths = vec![1000; 20];
-    assert_stay_ready(&mut net, 0..4, 96..120);
+    net
 }
 
-/// Four new nodes join a chain that has rejected so many `slots`, and are to be ready two slots later.
-fn launch_after_rejected(slots: u64) -> TestNet {
+/// Here one band is a blob, so any of the silent ones could have it.
+#[test]
+fn a_withheld_blob_leaves_nodes_ready_among_silent_colluders() {
+    let mut net = withhold_among_silent(4, 10);
+    assert_stay_ready_but_unsure(&mut net, 0..4, 96..120, 1..=1);
+    (4..10).for_each(|who| net.restart(who, 0));
+    assert_stay_ready_but_unsure(&mut net, 0..4, 120..144, 0..=1);
+    assert_stay_ready(&mut net, 0..4, 144..156);
+}
+
+#[test]
+fn a_withheld_blob_leaves_nobody_unsure_in_a_large_network() {
+    assert_stay_ready(&mut withhold_among_silent(26, 64), 0..26, 96..120);
+}
+
+/// Four new nodes join a chain that has rejected so many `slots`, and are to be ready two slots later. They may
+/// then still be unsure of so many as `unsure_max`.
+fn launch_after_rejected(slots: u64, unsure_max: usize) -> TestNet {
     let mut net = network(0, Timing::DEFAULT, [set(0, 0..4)]);
     net.chain.genesis = net.chain.genesis - SLOT * slots as u32;
     net.decisions = (0..slots).map(|slot| (slot, None)).collect();
@@ -267,20 +301,25 @@ fn launch_after_rejected(slots: u64) -> TestNet {
     }
     net.run_until(12 * slots - 1);
     net.without_client = 0..0;
-    assert_stay_ready(&mut net, 0..4, 12 * (slots + 2)..12 * (slots + 4));
+    assert_stay_ready_but_unsure(
+        &mut net,
+        0..4,
+        12 * (slots + 2)..12 * (slots + 4),
+        0..=unsure_max,
+    );
     net
 }
 
 #[test]
 fn a_new_network_gets_ready_after_a_few_rejected_slots() {
-    launch_after_rejected(3);
+    launch_after_rejected(3, 0);
 }
 
 #[test]
 fn a_new_network_gets_ready_after_an_hour_of_rejected_slots() {
-    let mut net = launch_after_rejected(290);
-    net.run_until(12 * 320);
-    assert!(net.hosts[..4].iter().all(|host| host.backlog == READY), "they stay unsure");
+    let mut net = launch_after_rejected(290, 290);
+    // Five minutes later most of those slots are still in custody.
+    assert_stay_ready(&mut net, 0..4, 12 * 315..12 * 321);
 }
 
 const RESTART_S: u64 = 12 * 563 + 7;
