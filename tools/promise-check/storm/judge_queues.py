@@ -35,21 +35,17 @@ def reports(e: Evidence, status: str) -> dict[str, list[Entry]]:
     return grouped((it for it in answers if it["answer"].get("status") == status), "keccak")
 
 
-def lapse_s(e: Evidence, put: Entry) -> float:
-    return 10 * e.members[put["gateway"]]["settings"].get("gateway.patience_s", 64)
-
-
-@promise("D1", "a put that got a 202 ends as published or failed, and every gateway on its archive says which")
+@promise("D1", "a put that got a 202 ends as published, and every gateway on its archive says so")
 def d1(e: Evidence) -> Cases:
     asked = grouped(e["put status"], "keccak")
     for digest, (put, *_) in taken(e).items():
         lost = [it for it in asked[digest] if it["status"] == 404 and it["gateway"] == put["gateway"]]
         ends = {it["answer"].get("status") for it in asked[digest] if it["why"] == "sweep"}
         if lost or e["end"]:
-            yield case(not lost and ends in ({"published"}, {"failed"}), "404" if lost else str(ends), (lost[:1], put))
+            yield case(not lost and ends == {"published"}, "404" if lost else str(ends), (lost[:1], put))
 
 
-@promise("D2", '"published" names its place in an accepted blob, in its namespace, and stays; "failed" is in none')
+@promise("D2", '"published" names its place in an accepted blob, in its namespace, and stays')
 def d2(e: Evidence) -> Cases:
     offers, asked = grouped(e["durable put"], "keccak"), grouped(e["put status"], "keccak")
     for digest, (first, *_) in reports(e, "published").items():
@@ -61,30 +57,26 @@ def d2(e: Evidence) -> Cases:
             if it["began"] > first["at"] and it["status"] in (200, 202, 404):
                 is_same = it["status"] == 200 and it["answer"].get("commitment") == commitment
                 yield case(is_same, f"a later {it['kind']} says {it['status']}", (it, first))
-    for digest, failures in reports(e, "failed").items():
-        last = failures[-1]
-        if offers[digest][-1]["at"] < last["began"] and "may have been published" not in last["answer"]["cause"]:
-            yield case(not e.places[digest], "failed, and published", last)
 
 
 @promise("D3", "one client's durable puts into one namespace are published once, in the order of their 202s")
 def d3(e: Evidence) -> Cases:
     offers = grouped(e["durable put"], "keccak")
     yield from (case(len(e.places[it]) == 1, "twice", (e.places[it], offers[it])) for it in offers if e.places[it])
-    # One that was put again when it may have failed has a new place in the order.
-    prompt = {digest for digest, it in offers.items() if it[-1]["at"] - it[0]["began"] < lapse_s(e, it[0])}
-    published = [it[0] for digest, it in taken(e).items() if e.places[digest] and digest in prompt]
+    published = [it[0] for digest, it in taken(e).items() if e.places[digest]]
     for lane in grouped(published, "sender", "gateway", "namespace").values():
         for earlier, later in pairwise(lane):
             places = [e.places[it["keccak"]][0][:2] for it in (earlier, later)]
             yield case(places[0] < places[1], "out of order", (places, earlier, later))
 
 
-@promise("D4", "a durable put fails no sooner than ten times the patience, and its calls get the documented answers")
+@promise("D4", "a gateway gives no durable put up by itself, and its calls get the documented answers")
 def d4(e: Evidence) -> Cases:
-    offers = grouped(e["durable put"], "keccak")
-    for digest, (first, *_) in reports(e, "failed").items():
-        yield case(first["at"] >= offers[digest][0]["began"] + lapse_s(e, first), "failed early", first)
+    # No play abandons a put, corrects a ledger or starts from an earlier version's queue.
+    for it in e["durable put"] + e["put status"]:
+        if it["status"] in (200, 202):
+            status = it["answer"].get("status")
+            yield case(status in ("queued", "unknown", "published"), f"the status {status}", it)
     for it in e["durable put"]:
         is_taken = it["status"] in (200, 202) and it["answer"]["id"] == "0x00" + it["keccak"]
         is_refused = it["status"] == 503 and it["retry_after"]
@@ -109,8 +101,7 @@ def d5(e: Evidence) -> Cases:
             # A builder may be keeping blobs to an eighth.
             has_room = length < capacity / 16 or capacity / 8 < length < capacity / 2
             is_struck = any(e.faults(it, since, slot["start"]) for it in (gateway, slot["builder"]))
-            # An older one may have failed.
-            due = [it for it in puts if slot["start"] - lapse_s(e, it) < it["began"] and it["at"] < since]
+            due = [it for it in puts if it["at"] < since]
             ends = [min((it[0] for it in e.places[put["keccak"]]), default=inf) for put in due]
             waiting = [it for it in ends if it >= number]
             if waiting and not is_struck and not e.is_chain_slow(since, slot["start"]):

@@ -83,14 +83,13 @@ class Batchers:
 
     async def watch(self, put: Put) -> None:
         said: dict[str, Any] = {}
-        while said.get("status") not in ("published", "failed"):
+        while said.get("status") != "published":
             await asyncio.sleep(random.uniform(2, 12))
             said = await self.ask(put, self.world.members[put["gateway"]], "poll")
-        if said["status"] == "published":
-            await self.stage.load.get(random.choice(self.stage.gateways), said["commitment"][2:], "fresh")
+        await self.stage.load.get(random.choice(self.stage.gateways), said["commitment"][2:], "fresh")
 
     async def drain(self, patience_s: float) -> None:
-        """Stops putting, and waits until every put has ended."""
+        """Stops putting, and waits until every put is published."""
         self.is_on = False
         await asyncio.wait(self.senders)
         await asyncio.wait(self.watches, timeout=patience_s)
@@ -187,10 +186,10 @@ class Rollups(Stage):
         self.followers = [Follower(self.world, name, them) for name in NAMESPACES for them in choices]
         self.world.spawn(ask_listings(self))
 
-    async def close(self, lapse_s: float) -> None:
-        """Gives each put the `lapse_s` after which it must have ended, and then asks every gateway for everything."""
+    async def close(self, drain_s: float) -> None:
+        """Gives each put `drain_s` and five slots to be published, and then asks every gateway for everything."""
         await self.calm(0)
-        await self.batchers.drain(lapse_s + 5 * SLOT_S)
+        await self.batchers.drain(drain_s + 5 * SLOT_S)
         world, decided = self.world, [it.number for it in self.chain.slots if it.decision]
         self.followers += [Follower(world, name, [it]) for name in NAMESPACES for it in self.gateways]
         give_up = world.now() + 5 * SLOT_S
@@ -225,7 +224,7 @@ async def queues(folder: Path, slots: int | None) -> Script:
 
 @play
 async def lapses(folder: Path, _: int | None) -> Script:
-    """The chain accepts no blob until the first durable puts fail, and then some while others are failing."""
+    """The chain accepts no blob for ten times the gateways' patience. Durable puts must outlast that."""
     stage, patience_s = Rollups(folder), 28
     for gateway in stage.gateways:
         gateway.settings["gateway.patience_s"] = patience_s
