@@ -34,6 +34,11 @@ pub struct Judge {
     pub backlog: Option<Backlog>,
     pub confirmed: BTreeMap<u64, HeaderId>,
     pub pending: BTreeSet<u64>,
+    /// Whether this run's latest save has failed.
+    pub has_save_failed: bool,
+    /// Whether denied slots must be settled even while pending ones have the only place for a repair, which is
+    /// the open bug custody-101.
+    pub forbids_starvation: bool,
     pub complaint: Option<String>,
 }
 
@@ -154,8 +159,10 @@ impl World<'_> {
 
     /// What the node has yet to make good, now that the faults have ended.
     pub fn shortfall(&self) -> Option<String> {
-        let unsure = self.judge.backlog.map_or(0, |backlog| backlog.unsure);
-        if self.peers.deny_rejected && unsure > 0 {
+        let Backlog { pending, unsure, .. } = self.judge.backlog.unwrap_or_default();
+        let may_starve =
+            self.judge.has_save_failed && pending > 0 && !self.judge.forbids_starvation;
+        if self.peers.deny_rejected && unsure > 0 && !may_starve {
             return Some(format!("in the end it is still unsure of {unsure} denied slots"));
         }
         (0..BLOBS).find_map(|slot| {

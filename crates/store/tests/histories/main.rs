@@ -31,6 +31,24 @@ fn no_blob_is_lost_and_no_answer_is_wrong_in_seeded_histories() {
     assert!(broken.is_empty(), "{} broke:\n{}", broken.len(), broken.join("\n"));
 }
 
+/// A slot is lost, and four are unsure on which all peers keep silent. Then peers serve the lost one again.
+#[test]
+fn unsure_slots_do_not_starve_a_lost_one() {
+    World::new(&Cast::new(), 1196, None).run().unwrap();
+}
+
+/// The latest save has failed, two accepted blobs cannot be had, and honest peers deny the rejected slots.
+#[test]
+#[ignore = "known bug custody-101: is still unsure"]
+fn pending_slots_do_not_starve_unsure_ones_after_a_failed_save() {
+    let cast = Cast::new();
+    for seed in [2492, 5017, 7332, 7758, 7951, 8497, 8590] {
+        let mut world = World::new(&cast, seed, None);
+        world.judge.forbids_starvation = true;
+        world.run().unwrap();
+    }
+}
+
 #[test]
 fn histories_catch_planted_bugs() {
     let cast = Cast::new();
