@@ -803,3 +803,16 @@ An independent check read these. Its judgements are model-labelled, and rest on 
 | `network_key_replaced` | Slightly weaker. It demands a recorded ground, which a late verdict has too. |
 
 The 70-minute case is back, as the marked test of [puts-55](bugs/puts-55.md).
+A tester read those that remain too, and found the same ones weaker.
+
+## Since 4bc85499: what was restored after those checks
+
+Nobody else has checked these.
+
+| Test | How its successor compares |
+|---|---|
+| `after_an_upset`, `honest_slots`, `upset_link`'s two passing stories, the bursts of `fooled::links` | Restored in `streaming::upset`, with 60% silent and the ground `held`. Junk there loads the member, but fills no queue. `real_link`'s honest cases stay **weaker**. |
+| `colluders_who_ignore_its_hellos_...` | Renamed `a_member_that_has_moved_counts_the_yeses_of_peers_that_ignored_its_hellos`. Its old claim is `a_member_streams_after_a_move_that_colluders_ignore`. |
+| `settling::assert_stay_ready`, the judge of `store/histories` | They demand no unsure slot again. A story that the design leaves unsure says of how many slots, and until when. The judge excuses only custody-101. |
+| The storm's D1 to D5 | Stricter: only `published` ends a put, `failed` and `abandoned` are breaks, and no put is excused for its age. No play was run with them. |
+| `restarted_among_silent` | As strict. It waits 40 slots at most for the seats. |
