@@ -9,6 +9,7 @@ use tokio::time::sleep;
 
 use super::record::{Put, Record};
 use crate::gateway::Gateway;
+use crate::refusal::PutRefusal;
 use crate::retrieval::archive::ArchiveError;
 use crate::retrieval::finder::GetRefusal;
 
@@ -45,6 +46,20 @@ impl Gateway {
         let recent = self.sight.find_copy(id, put.first_slot).await;
         let archived = copy.map(|(place, start)| (place.slot, start));
         (archived.into_iter().chain(recent).collect(), filed.records(id).collect())
+    }
+
+    /// A copy of `id` that the archive has without the receipt of a put, as it does after a restore.
+    pub(crate) async fn recovered_copy(&self, id: PutId) -> Result<Option<Place>, PutRefusal> {
+        for place in self.keeper.recovered_places(id).await? {
+            // Only the bytes show that a listing is true.
+            let name = Commitment::Generic(place.clone(), id.digest);
+            match Box::pin(self.finder.get_for(OWN_READS, &name)).await {
+                Ok(_) => return Ok(Some(place)),
+                Err(GetRefusal::Unknown) => {}
+                Err(_) => return Err(PutRefusal::Unsure),
+            }
+        }
+        Ok(None)
     }
 
     /// Confirms the durable `put` of `id` from `slot`, which lists it.

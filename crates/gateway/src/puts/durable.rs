@@ -78,6 +78,7 @@ impl Gateway {
         let room = match kind {
             Kind::Queued => {
                 self.reach(Stage::Copied).await;
+                self.log.committed().await?;
                 return self.status(id).await;
             }
             Kind::Stuck(_) => None,

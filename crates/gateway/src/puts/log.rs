@@ -62,7 +62,7 @@ struct State {
     book: Book,
     /// The records that are in the book, and are not committed.
     pending: Vec<Record>,
-    /// How many records this run has appended.
+    /// How many records this run has appended. All that only one copy had at its start count as one.
     appended: u64,
     /// The first batch that a start would read, and the one after the last.
     batches: std::ops::Range<u64>,
@@ -228,7 +228,10 @@ impl Log {
         let mut state = self.state.lock();
         let archive_lacks =
             copy.into_iter().filter(|own| state.book.apply(own.clone())).count() > 0;
-        state.needs_checkpoint |= archive_lacks || (copy_lacks && notebook.has_files());
+        if archive_lacks || (copy_lacks && notebook.has_files()) {
+            state.needs_checkpoint = true;
+            state.appended += 1;
+        }
         drop(state);
         self.progress.send_modify(|progress| (progress.reads, progress.is_held_up) = (1, false));
     }
@@ -311,7 +314,7 @@ impl Log {
 
     /// Writes the next batch, or takes in one that has its number. False if there is nothing to write.
     async fn commit(&self) -> bool {
-        let (number, count, has_put, is_checkpoint, records) = {
+        let (number, count, appended, is_checkpoint, records) = {
             let state = &mut *self.state.lock();
             let State { batches, pending, .. } = state;
             let is_checkpoint = std::mem::take(&mut state.needs_checkpoint)
@@ -320,10 +323,10 @@ impl Log {
             if pending.is_empty() && !is_checkpoint {
                 return false;
             }
-            let has_put = pending.iter().any(|record| matches!(record, Record::Put(..)));
             let records = if is_checkpoint { state.book.checkpoint() } else { pending.clone() };
-            (batches.end, pending.len(), has_put, is_checkpoint, records)
+            (batches.end, pending.len(), state.appended, is_checkpoint, records)
         };
+        let has_put = records.iter().any(|record| matches!(record, Record::Put(..)));
         let mark = is_checkpoint.then(|| seal(CHECKPOINT));
         let text = String::from_iter(mark.into_iter().chain(records.iter().map(seal)));
         self.copy(number, &text, is_checkpoint).await;
@@ -343,7 +346,7 @@ impl Log {
             state.batches = if is_checkpoint { number } else { state.batches.start }..number + 1;
             state.records = if is_checkpoint { 0 } else { state.records + count };
         }
-        self.progress.send_modify(|progress| progress.committed += count as u64);
+        self.progress.send_modify(|progress| progress.committed = appended);
         if is_checkpoint {
             let (head, number) = (self.object("head"), number.to_string());
             _ = self.ledger.archive.write_object(&head, number.as_bytes()).await;
@@ -372,8 +375,11 @@ impl Log {
             self.ledger.check_identity().await?;
         }
         match archive.create_object(&self.batch(number), text.as_bytes()).await {
-            // An offer does not wait for this check, since its confirmation makes one.
-            Ok(true) if has_put => return Ok(self.ledger.check_identity().await.map(|()| true)?),
+            // Most offers do not wait for this check, since their confirmation makes one. But the batches
+            // that go astray while a volume is unmounted must be too few to end the log.
+            Ok(true) if has_put || number.is_multiple_of(HOLE_MAX / 2) => {
+                return Ok(self.ledger.check_identity().await.map(|()| true)?);
+            }
             Ok(true) => return Ok(true),
             Ok(false) | Err(ArchiveError::Unreadable) => {}
             Err(error) => return Err(error.into()),

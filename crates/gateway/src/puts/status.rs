@@ -59,7 +59,18 @@ pub struct QueueStatus {
     pub longest_wait: Duration,
 }
 
+impl Put {
+    fn is_ended_by(&self, copy: &Place, start: Time) -> bool {
+        copy.slot >= self.first_slot && start >= self.first_start
+    }
+}
+
 impl Job {
+    /// Whether its put may be open only because an old copy of the log has come back.
+    fn may_have_ended(&self) -> bool {
+        self.is_recalled && matches!(self.step, Step::Search | Step::Confirm(_))
+    }
+
     /// Whether only sources or an operator can move its durable put on.
     pub(crate) fn is_unknown(&self) -> bool {
         match self.step {
@@ -111,17 +122,26 @@ impl Gateway {
             let open = slots.values().rev().take_while(|info| now < info.start).last();
             open.map(|info| info.slot).or_else(|| slots.keys().next_back()?.checked_add(1))
         });
-        let (entry, open) = {
+        let (entry, open, may_have_ended) = {
             let (jobs, entry) = (self.jobs.lock(), self.log.entry(id));
-            let open = entry.open_put().map(|put| status_of(put, jobs.by_id.get(&id), next_slot));
-            (entry, open)
+            let job = jobs.by_id.get(&id);
+            let open = entry.open_put().map(|put| status_of(put, job, next_slot));
+            (entry, open, job.is_some_and(Job::may_have_ended))
         };
         // What a kill would take back is not told.
         if self.log.is_pending(id) {
             self.commit().await?;
         }
         let place = match (open, entry.confirmed) {
-            (Some(status), _) => return Ok(Some(status)),
+            (Some(status), _) => {
+                let Some(put) = entry.put.filter(|_| may_have_ended) else {
+                    return Ok(Some(status));
+                };
+                match timeout(self.network.timing.slot(), self.keeper.confirmed_copy(id)).await {
+                    Ok(Ok(Some((place, start)))) if put.is_ended_by(&place, start) => place,
+                    _ => return Ok(Some(status)),
+                }
+            }
             (None, confirmed) => {
                 let ended = timeout(
                     TIMEOUT,
@@ -158,7 +178,7 @@ impl Gateway {
             Some(copy) => Some(copy),
             None => loop {
                 // A restore may have taken the pointer away, and the ledger then shows a listing or a gap.
-                let is_seen = self.sight.sees_up_to(decided());
+                let is_seen = self.sight.sees_up_to(decided()) && !self.keeper.is_recovering(id);
                 match self.keeper.confirmed_copy(id).await {
                     Ok(None) if !is_seen && filed == Ok(Entry::default()) => {
                         sleep(RETRY_AFTER).await
@@ -181,13 +201,13 @@ impl Gateway {
             copy.into_iter().chain(filed.confirmed.clone().map(|copy| (copy.place, copy.start)));
         let copy = copies.max_by_key(|(place, _)| place.slot);
         let status = match (filed.open_put(), copy) {
-            (put, Some((place, start)))
-                if put
-                    .is_none_or(|put| place.slot >= put.first_slot && start >= put.first_start) =>
-            {
+            (put, Some((place, start))) if put.is_none_or(|put| put.is_ended_by(&place, start)) => {
                 return Ok(Some(PutStatus::Published(place)));
             }
             (Some(put), _) => Some(status_of(put, None, None)),
+            (None, _) if let Some(place) = self.recovered_copy(id).await? => {
+                return Ok(Some(PutStatus::Published(place)));
+            }
             (None, _) if self.keeper.status().unsure_slots > 0 => return Err(PutRefusal::Unsure),
             (None, _) => None,
         };

@@ -15,6 +15,7 @@ mod put_charges;
 mod put_lines;
 mod put_log;
 mod put_repeats;
+mod put_restores;
 mod put_upgrades;
 mod puts;
 mod readiness;

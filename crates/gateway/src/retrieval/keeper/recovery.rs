@@ -10,7 +10,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use larkspur_rollup::namespace::Namespace;
+use larkspur_rollup::commitment::Place;
+use larkspur_rollup::namespace::{Namespace, PutId};
 use larkspur_wire::Time;
 use tokio::time::sleep;
 
@@ -24,6 +25,8 @@ use crate::retrieval::record::Record;
 #[derive(Default)]
 pub(super) struct Recovery {
     namespaces: BTreeSet<Namespace>,
+    /// The slots that began before this are searched. It is not known until the chain is.
+    until: Option<Time>,
     /// The slots whose table has been searched for all of those.
     searched: BTreeSet<u64>,
     /// The slots that lack something, which is yet to be copied.
@@ -49,6 +52,45 @@ impl Keeper {
         }
     }
 
+    /// Whether a blob lists `id` that has yet to be searched or copied.
+    pub(crate) fn is_recovering(&self, id: PutId) -> bool {
+        let records = self.recent_records();
+        let listing = Vec::from_iter(records.iter().filter(|record| record.place_of(id).is_some()));
+        let Recovery { until, searched, lacking, .. } = &self.notes().recovery;
+        listing.iter().any(|record| {
+            let is_due = until.is_none_or(|until| record.start() < until);
+            lacking.contains_key(&record.slot()) || (is_due && !searched.contains(&record.slot()))
+        })
+    }
+
+    /// The places at which `id` is listed, truly or not, and is archived with its whole namespace or blob.
+    pub(crate) async fn recovered_places(&self, id: PutId) -> Result<Vec<Place>, ArchiveError> {
+        let recent = self.recent_records().into_iter().filter_map(|record| record.place_of(id));
+        let pointer = self.confirmed_slot(id.digest).await?;
+        let namespaces = match id.namespace {
+            Some(namespace) => [namespace].into(),
+            None => self.notes().recovery.namespaces.clone(),
+        };
+        let mut places = Vec::new();
+        for slot in BTreeSet::from_iter(recent.map(|place| place.slot).chain(pointer)) {
+            let Some(record) = self.record_of(slot).await? else { continue };
+            let Some(place) = record.place_of(id) else { continue };
+            let own = namespaces.iter().copied().filter(|namespace| {
+                record.place_of(PutId { namespace: Some(*namespace), ..id }).is_some()
+            });
+            let noted = self.receipts.of(slot).await;
+            for receipt in Vec::from_iter(own.map(Receipt::Namespace).chain([Receipt::All])) {
+                if noted.contains(&receipt)
+                    || self.ledger.archive.has_receipt(slot, receipt).await?
+                {
+                    places.push(place);
+                    break;
+                }
+            }
+        }
+        Ok(places)
+    }
+
     /// Searches each blob from before this start as its record comes, until it is dropped.
     pub(super) async fn recover(&self) {
         let (started, slot) = ((self.clock)(), self.ledger.timing().slot());
@@ -56,6 +98,7 @@ impl Keeper {
         let joined = state.wait_for(|told| Some(told.schedule.slots.values().next_back()?.start));
         // This machine's clock may be behind, and so may its client.
         let until = started.max(joined.await) + slot;
+        self.notes().recovery.until = Some(until);
         self.recover_in([namespace_of(self.ledger.own().await.identity)]);
         let recall_identities = async {
             loop {
