@@ -7,3 +7,5 @@
 **Fixed.** Every fourth batch waits for that check too, so a hole has at most four. The test is `offers_during_a_short_unmount_hide_no_later_put`.
 
 **Found by.** A tester, by reading.
+
+**Also.** The check shifted the timing of `a_restart_fills_no_quota_and_frees_an_unpublished_put`, which then failed: just after a start, a put could be refused for a hold that the planner was about to give back. Such a put now waits for one more plan.

@@ -23,7 +23,7 @@ use crate::offer::Answer;
 use crate::refusal::PutRefusal;
 
 /// The least time between two plans, so that a burst of puts shares them.
-const PLAN_EVERY: Duration = Duration::from_millis(10);
+pub(super) const PLAN_EVERY: Duration = Duration::from_millis(10);
 
 /// The most records that a window can reach over. One of an earlier version may be longer than two slots.
 const WINDOW_RECORDS_MAX: usize = 64;

@@ -446,11 +446,12 @@ impl Gateway {
                         || self.log.filed(id).await.is_ok_and(|filed| filed.confirmed.is_some())
                 }
             };
-        // A failure that names no slot came before any success, as far as was ever told.
+        // A failure that names no slot came before any success, as far as was ever told. That goes for
+        // a copy in the ledger too, which may be of a put since the upgrade.
         let first_slot = match repeated {
             Some(slot) => slot.saturating_add(1),
             None if has_success || kind != "failed" => return Ok(()),
-            None => copy.map_or(0, |slot| slot + 1),
+            None => 0,
         };
         let (stamp, intent, since, first_start) =
             (outcome_stamp(first_slot, false), Intent::Failed(cause), Time(0), Time(0));

@@ -7,8 +7,9 @@ use larkspur_rollup::bundle::{Digest, Payload};
 use larkspur_rollup::commitment::Place;
 use larkspur_rollup::namespace::PutId;
 use larkspur_runtime::watch;
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
+use super::driver::PLAN_EVERY;
 use super::jobs::Request;
 use super::record::{Charge, Record};
 use crate::admission::{Client, STUCK_SLOTS};
@@ -147,6 +148,10 @@ impl Gateway {
                 Err(error @ ArchiveError::Unreachable) => return Err(error.into()),
                 slot => slot != Ok(None),
             };
+        // The planner may have yet to see the records that give a hold back, as it does just after a start.
+        if self.price(&self.jobs.lock(), client, length) == Err(PutRefusal::QuotaHeld) {
+            sleep(2 * PLAN_EVERY).await;
+        }
         let (jobs, pseudonym) = (&mut *self.jobs.lock(), self.admission.pseudonym(client));
         let request = match jobs.request(id) {
             Some(request) => request,

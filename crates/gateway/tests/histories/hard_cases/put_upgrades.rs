@@ -215,6 +215,20 @@ async fn a_failure_stands_unless_the_put_was_repeated() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_second_migration_fails_no_put_that_was_published_since() {
+    let old = Old::new().await;
+    old.end("failed", "", b"too late").await;
+    let running = old.upgrade().await;
+    running.queue(&batch()).await;
+    sleep(3 * SLOT).await;
+    assert_in_order(&running, &[batch()]).await;
+    drop(running);
+    // A gateway that joins the archive has no such mark either.
+    old.shelf.remove(&format!("log/{}/migrated", hex::encode([0; 32])));
+    assert_in_order(&old.upgrade().await, &[batch()]).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_repeat_that_failed_has_no_earlier_puts_status() {
     for is_only_noted in [false, true] {
         let old = Old::new().await;
