@@ -71,3 +71,9 @@ They broke the first build in two ways:
 - The archive deletes nothing, so each batch and each emptied part of a spool stays as an object.
 - A burst of 1,200 durable puts writes at most 8 objects before its 202s (simulated). **A confirmation still writes two for each put,** its receipt and its pointer. Those have to go before a gateway can take 200 MB/s of short puts, which was not measured.
 - A damaged batch of the archive whose copy in `data_dir` is gone loses its puts, and the log says so.
+
+## A tester's record
+
+A tester who wrote none of it made 2,769 puts in six runs (real), four on a folder and two on SeaweedFS. Each had two gateways on one archive, and began from a queue of 4bc85499. The faults were kills, pauses, wipes, restores, and stops of the builder, the chain and the store.
+No put was published twice or out of order, no get gave wrong bytes or a false 404, and puts were lost only when both copies went back. With reading, it found [puts-49](bugs/puts-49.md) to [puts-53](bugs/puts-53.md), which are fixed.
+Only the last two runs had the first four fixes, none had the fifth, and none of the fixes ran on S3. No stop was over an hour.
