@@ -245,7 +245,8 @@ impl Gateway {
                 {
                     self.log.append(Record::Window(id, window));
                 }
-                (job.findings.offered, job.findings.uploads_to) = (Some(info.slot), builder);
+                (job.findings.offered, job.findings.uploads_to) =
+                    (Some(info.slot), Some(info.builder));
                 let logged = self.log.committed();
                 tasks.spawn(async move {
                     (id, Done::Offered(gateway.offer(logged, (id, sender), info, after).await))

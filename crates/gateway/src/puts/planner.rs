@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use larkspur_rollup::bundle::Digest;
 use larkspur_rollup::namespace::PutId;
-use larkspur_wire::{PublicKey, SlotInfo, Time, Timing};
+use larkspur_wire::{SlotBuilder, SlotInfo, Time, Timing};
 
 use super::book::Entry;
 use super::record::{Intent, Put, Window};
@@ -53,8 +53,8 @@ pub(crate) struct Findings {
     pub is_out_of_reach: bool,
     /// The last slot for which it has been offered.
     pub offered: Option<u64>,
-    /// The builder to whom that offer is still on its way.
-    pub uploads_to: Option<PublicKey>,
+    /// The builder to whom that offer is still on its way. Its standby has the same key, and is another.
+    pub uploads_to: Option<SlotBuilder>,
     /// Why its last offer had no prospect, if it had none.
     pub trouble: Option<PutRefusal>,
 }
@@ -261,7 +261,7 @@ impl Case<'_> {
         match info {
             Some(info)
                 if unsettled.is_none_or(|(slot, _)| slot >= info.slot)
-                    && findings.uploads_to != Some(info.builder.key) =>
+                    && findings.uploads_to != Some(info.builder) =>
             {
                 Step::Offer { slot: info.clone(), after, is_renewal: unsettled.is_some() }
             }
