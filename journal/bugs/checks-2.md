@@ -39,3 +39,5 @@ At full scale with silence off, 72 of 126 members were on time (simulated, one s
 [Vouchers for those nodes](verdict-45.md) have won that test back, and `crowded-liar` under trust. The narrower racks, default settings and the full size are still open.
 
 **Merged** with [verdict-15](verdict-15.md), whose name its test now has in its mark.
+
+The scenario `crowded-liar` now passes at a grid of 64, and has lost its mark. Which change did that was not traced. The narrower racks still fail.
