@@ -2,7 +2,7 @@
 //!
 //! Each subject has a file. A node can change any of these numbers by itself, and still work with
 //! nodes that have not. Numbers on which all nodes must agree are not tuning: they are in
-//! [`larkspur_wire`] and in [`larkspur_verdict::Timetable`].
+//! [`larkspur_wire`] and in [`larkspur_verdict`].
 
 pub mod archive;
 pub mod blobs;

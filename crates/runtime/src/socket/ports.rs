@@ -15,7 +15,7 @@ pub fn bind_udp(address: SocketAddr) -> io::Result<UdpSocket> {
     bind(address, false, false)
 }
 
-/// A socket with large buffers that never blocks, and that can have [twins](twin_of). It is refused if the
+/// A socket with large buffers that never blocks, and that can have twins. It is refused if the
 /// port is taken. At `[::]` it serves IPv4 too, unless it `is_only_v6`.
 pub fn bind_shared(address: SocketAddr, is_only_v6: bool) -> io::Result<UdpSocket> {
     let socket = with_large_buffers(bind(address, is_only_v6, false)?)?;
