@@ -14,3 +14,5 @@ but those behind their batches, and asked for no rows, which left no such node a
 **Test.** `the_deadline_holds_against_the_worst_mix_on_crowded_hosts`, which is marked.
 
 **Found by.** The review.
+
+That test failed only where silence was trusted. On default settings it passes, and has lost its mark. The marks are now those of [checks-2](checks-2.md), [open-21](open-21.md) and [open-22](open-22.md).

@@ -49,7 +49,7 @@ def request(method: str, path: str, body: bytes) -> bytes:
 def every_route() -> list[bytes]:
     bodies = {"/nitro": gateway.ethereum.recovery(commitment, "recoverPayload")}
     document, requests, path = call(gateway.port, "/openapi.yaml")[1].decode(), [], ""
-    for new_path, method in re.findall(r"^  (/\S*):$|^    (get|post):$", document, re.MULTILINE):
+    for new_path, method in re.findall(r"^  (/\S*):$|^    (get|post|delete):$", document, re.MULTILINE):
         path = new_path.replace("/put/{commitment}", "/put/{id}").format(**VALUES) or path
         if method:
             requests.append(request(method.upper(), path, bodies.get(path, b"{}") if method == "post" else b""))
