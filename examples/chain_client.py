@@ -28,6 +28,8 @@ from urllib.parse import urlsplit
 
 # The default timing. `Chain` goes by what the nodes publish.
 SLOT_S, NOTICE_S, DEADLINE_S, HOUR_SLOTS = 12, 8, 4, 300
+# The version of the protocol that new validator sets name.
+VERSION = 2
 RETRY_S = 0.5
 # How many old decisions go in one call.
 HISTORY_SLOTS = 64
@@ -149,9 +151,10 @@ class Node:
         return read()
 
 
-def validator_set(first_slot, nodes, builders=()):
+def validator_set(first_slot, nodes, builders=(), version=VERSION):
     return {
         "first_slot": str(first_slot),
+        "version": str(version),
         "validators": [node.identity() for node in nodes],
         "builders": [builder.identity() for builder in builders],
     }
@@ -184,11 +187,11 @@ class Chain:
     or away loses nothing and holds up nobody.
     """
 
-    def __init__(self, builder, nodes, validators=None):
+    def __init__(self, builder, nodes, validators=None, version=VERSION):
         """All `nodes` follow the chain. The first validators are `validators`, or else all of them."""
         about = builder.call("/v1/node")
         self.network, self.builder = about["network"], {**about["contact"], "key": about["key"]}
-        self.sets = [validator_set(0, validators or nodes, [builder])]
+        self.sets = [validator_set(0, validators or nodes, [builder], version)]
         self.quorum = self.network["committee"] // 2 + 1
         self.members, self.slots, self.votes, self.decisions = [], [], {}, {}
         self.next_number = 0
@@ -290,9 +293,14 @@ class Chain:
         quorums = [(header, votes) for header, votes in by_header.items() if len(votes) >= self.quorum]
         return next(({"header": header, "votes": votes} for header, votes in quorums), None)
 
-    def change_validators(self, first_slot, nodes):
-        """Names the next set. The earlier that is, the more time its newcomers have to find peers."""
-        following = {**validator_set(first_slot, nodes), "builders": self.sets[-1]["builders"]}
+    def change_validators(self, first_slot, nodes, version=None):
+        """Names the next set. The earlier that is, the more time its newcomers have to find peers.
+
+        It has the last set's version of the protocol, unless it is given another.
+        """
+        last = self.sets[-1]
+        following = validator_set(first_slot, nodes, version=version or last.get("version", 1))
+        following["builders"] = last["builders"]
         with self.changed:
             self.sets.append(following)
             self.changed.notify_all()
@@ -335,9 +343,11 @@ def main():
     parser.add_argument("--builder", required=True, metavar="URL")
     parser.add_argument("--jwt-secret", required=True, type=Path, metavar="FILE")
     parser.add_argument("--slots", type=int, default=3)
+    parser.add_argument("--protocol-version", type=int, default=VERSION, metavar="N")
     arguments = parser.parse_args()
     secret = bytes.fromhex(arguments.jwt_secret.read_text().strip().removeprefix("0x"))
-    chain = Chain(Node(arguments.builder, secret), [Node(url, secret) for url in arguments.nodes])
+    nodes = [Node(url, secret) for url in arguments.nodes]
+    chain = Chain(Node(arguments.builder, secret), nodes, version=arguments.protocol_version)
     for slot in range(arguments.slots):
         available = sum(vote["available"] for vote in chain.run_slot())
         print(f"slot {slot}: {available} of {chain.network['committee']} voted available,",

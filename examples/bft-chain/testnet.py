@@ -182,6 +182,7 @@ class Testnet:
             "validators": [member.identity for member in validators],
             "builders": [{**it.identity, "address": f"127.0.0.1:{it.link}"} for it in builders],
             "grid": GRID,
+            "version": 2,
             **self.rules,
         }
         (self.folder / "genesis.json").write_text(json.dumps(genesis, indent=2))

@@ -32,7 +32,7 @@ old_slot = int(fleet.put(payload)[8:24], 16)
 fleet.wait_slots()
 first_slot = fleet.slots_run + 2
 with fleet.chain.changed:
-    fleet.chain.sets.append({**fleet.chain.sets[0], "first_slot": str(first_slot), "version": "2"})
+    fleet.chain.sets.append({**fleet.chain.sets[0], "first_slot": str(first_slot), "version": "200"})
     fleet.chain.changed.notify_all()
 wait_for("everybody asks for an upgrade", lambda: all(logged(it, "upgrade this program") for it in members))
 check(all(it.metric("upgrade_needed") for it in members), "in its metrics too")

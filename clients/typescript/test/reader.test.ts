@@ -196,8 +196,8 @@ test("a slot of another version of the protocol is not read", async (t) => {
   const set = { first_slot: "0", validators: [{ validator: "0", key: `0x${"00".repeat(32)}` }] };
   const answer = t.mock.method(api, "json", () => Promise.resolve(set));
   assert.equal((await api.validators(5n)).keys.size, 1);
-  answer.mock.mockImplementation(() => Promise.resolve({ ...set, version: "2" }));
-  await assert.rejects(api.validators(5n), /version 2 of the protocol/);
+  answer.mock.mockImplementation(() => Promise.resolve({ ...set, version: "3" }));
+  await assert.rejects(api.validators(5n), /version 3 of the protocol/);
 });
 
 test("an endless answer is not read to its end", async (t) => {

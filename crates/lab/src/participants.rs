@@ -4,6 +4,7 @@
 //! They differ only in their addresses and in their kind of [`Keys`].
 
 use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::sync::Arc;
 
@@ -104,10 +105,13 @@ impl Participants {
                 true => ValidatorSet::staked(first_slot, members.map(with_stake)),
                 false => ValidatorSet::new(first_slot, members),
             };
-            Arc::new(set.expect("each has a key of its own"))
+            let version = population.scenario().chain.version_of(first_slot);
+            Arc::new(set.expect("each has a key of its own").with_version(version))
         };
         let changes = population.scenario().churn.changes(population.scenario().slots);
-        let sets = [0].into_iter().chain(changes).map(set).collect();
+        let mut first_slots = BTreeSet::from([0, population.scenario().chain.upgrade_slot]);
+        first_slots.extend(changes);
+        let sets = first_slots.into_iter().map(set).collect();
         let chain = DevChain {
             seed: population.chain_seed(),
             network,

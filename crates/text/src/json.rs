@@ -10,8 +10,8 @@ use std::sync::Arc;
 
 use larkspur_grid::Side;
 use larkspur_wire::{
-    Contact, Contradiction, Identity, Network, PublicKey, Reason, Share, SlotBuilder, SlotInfo,
-    Time, Timing, TimingError, Validator, ValidatorSet,
+    Contact, Contradiction, FIRST_VERSION, Identity, Network, PublicKey, Reason, Share,
+    SlotBuilder, SlotInfo, Time, Timing, TimingError, Validator, ValidatorSet,
 };
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
@@ -272,9 +272,6 @@ impl From<NetworkJson> for Network {
         }
     }
 }
-
-/// The version of the protocol that a validator set has if it names none.
-pub const FIRST_VERSION: u8 = 1;
 
 fn first_version() -> Decimal<u8> {
     Decimal(FIRST_VERSION)

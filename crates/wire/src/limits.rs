@@ -66,8 +66,13 @@ pub const ROWS_OWED: usize = 4;
 /// roughly, and a distributor skips the custodians whose addresses it lacks.
 pub const ROUNDS_ACCEPTED: usize = 24;
 
-/// The version of the protocol that this program implements. Every datagram begins with it.
+/// The first byte of every datagram. It names the envelopes and the layouts, which are the same in
+/// every version of the protocol so far.
 pub const VERSION: u8 = 1;
+/// The version of the protocol that a validator set has if it names none.
+pub const FIRST_VERSION: u8 = 1;
+/// The newest version of the protocol. This program implements it and every earlier one.
+pub const LATEST_VERSION: u8 = 2;
 
 /// The highest slot number that a datagram can name. At one slot in 12 s it is 1,600 years away.
 pub const SLOT_NUMBER_MAX: u64 = u32::MAX as u64;

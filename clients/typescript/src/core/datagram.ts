@@ -20,8 +20,10 @@ import type { Line } from "./grid.js";
 import { HEADER_BYTES } from "./header.js";
 import { demand } from "./refusal.js";
 
-/** The one version of the protocol that this client implements. */
+/** The first byte of every datagram, in every version of the protocol so far. */
 export const VERSION = 1;
+/** The newest version of the protocol. This client implements it and every earlier one. */
+export const LATEST_VERSION = 2;
 const DATAGRAM_BYTES_MAX = 1472;
 const TAG_BYTES = 12;
 /** The most datagrams that answer one request. */

@@ -61,7 +61,8 @@ impl Population {
             (Identity { validator, key }, self.stake(validator.0))
         };
         let members = self.is_staked().then(|| self.validators_of(0))?.into_iter().map(member);
-        Some(ValidatorSet::staked(0, members).expect("each has a key of its own"))
+        let set = ValidatorSet::staked(0, members).expect("each has a key of its own");
+        Some(set.with_version(self.scenario.chain.version_of(0)))
     }
 
     /// The holder of each seat of `slot`, in order.

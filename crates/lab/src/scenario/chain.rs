@@ -1,6 +1,6 @@
 //! The `[chain]` table: the chain's timing, and how it and its clients let the nodes down.
 
-use larkspur_wire::{Timing, TimingError};
+use larkspur_wire::{FIRST_VERSION, LATEST_VERSION, Timing, TimingError};
 use serde::{Deserialize, Serialize};
 use smart_default::SmartDefault;
 
@@ -10,6 +10,11 @@ use super::SlotSet;
 #[derive(Clone, Debug, PartialEq, SmartDefault, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Chain {
+    /// The version of the protocol that its validator sets name.
+    #[default(LATEST_VERSION)]
+    pub version: u8,
+    /// The slots before this one have the first version instead, and a new set begins with it.
+    pub upgrade_slot: u64,
     /// The length of a slot.
     #[default(Timing::DEFAULT.slot().as_millis() as u64)]
     pub slot_ms: u64,
@@ -36,6 +41,11 @@ pub struct Chain {
 }
 
 impl Chain {
+    /// The version of the protocol that `slot` has.
+    pub fn version_of(&self, slot: u64) -> u8 {
+        if slot < self.upgrade_slot { FIRST_VERSION } else { self.version }
+    }
+
     /// The timing that this table describes, if that is possible.
     pub fn timing(&self) -> Result<Timing, TimingError> {
         Timing::new(self.slot_ms, self.deadline_ms, self.notice_ms, self.custody_s)

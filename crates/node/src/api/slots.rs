@@ -18,7 +18,7 @@ use larkspur_gateway::retrieval::finder::{Finder, GetRefusal};
 use larkspur_http::http::{Caller, Problem};
 use larkspur_http::ration::{Claim, Ration};
 use larkspur_http::{Party, answers};
-use larkspur_text::json::{FIRST_VERSION, Hex, IdentityJson, SlotJson, ValidatorSetJson};
+use larkspur_text::json::{Hex, IdentityJson, SlotJson, ValidatorSetJson};
 use serde::{Deserialize, Serialize};
 
 use super::public::long_list;
@@ -130,7 +130,7 @@ async fn validators(
         return answers::send("application/json", parts, make).await;
     };
     let version = match set.version() {
-        FIRST_VERSION => String::new(),
+        larkspur_wire::FIRST_VERSION => String::new(),
         later => format!(r#""version":"{later}","#),
     };
     let before = format!(r#"{{"first_slot":"{}",{version}"validators":["#, set.first_slot());

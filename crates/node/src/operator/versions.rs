@@ -9,7 +9,7 @@ use std::time::Duration;
 use larkspur_chain_view::state::NodeState;
 use larkspur_protocol::{Counters, Dropped, Input};
 use larkspur_runtime::Observer;
-use larkspur_wire::{Datagram, Time, VERSION, Validator};
+use larkspur_wire::{Datagram, LATEST_VERSION, Time, Validator};
 
 /// How often each warning is repeated while its cause lasts.
 const WARN_EVERY: Duration = Duration::from_secs(300);
@@ -23,7 +23,7 @@ pub(super) async fn warn_of_upgrade(state: NodeState) {
             first_slot,
             version,
             "upgrade this program: from slot {first_slot} the chain has version {version} of the \
-             protocol, and it implements only version {VERSION}"
+             protocol, and it implements none after {LATEST_VERSION}"
         );
         tokio::time::sleep(WARN_EVERY).await;
     }

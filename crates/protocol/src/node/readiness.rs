@@ -20,7 +20,7 @@
 use std::fmt;
 
 use larkspur_verdict::{Class, DOWN_MAX, Ground, Premises, Reach, reach};
-use larkspur_wire::{Network, Reason, VERSION, Validator, ValidatorSet};
+use larkspur_wire::{Network, Reason, Validator, ValidatorSet};
 use strum::VariantNames;
 
 use super::settings::NodeSettings;
@@ -112,7 +112,8 @@ pub struct Readiness {
     pub is_validator: bool,
     /// Whether the fence lets this process decide the slot.
     admission: Result<(), Abstention>,
-    version: u8,
+    /// The slot's version of the protocol, if this program lacks it.
+    unknown_version: Option<u8>,
     validators: u32,
     /// How many of them are in the view. If too few of those reach this node where it now is for
     /// colluders to be the cause, it is only those that do.
@@ -147,7 +148,7 @@ impl Readiness {
             slot,
             is_validator,
             admission,
-            version: validators.version(),
+            unknown_version: (!validators.is_version_known()).then(|| validators.version()),
             validators: validators.len() as u32,
             known: known as u32,
             can_count_stake: validators
@@ -166,8 +167,8 @@ impl Readiness {
     /// The test: why the node cannot decide the slot, or `None` if it can.
     pub fn abstention(&self) -> Option<Abstention> {
         let refusal = self.admission.err().filter(|_| self.is_validator);
-        if self.version != VERSION {
-            Some(Abstention::UnknownVersion(self.version))
+        if let Some(version) = self.unknown_version {
+            Some(Abstention::UnknownVersion(version))
         } else if refusal.is_some() {
             refusal
         } else if self.grounds().iter().next().is_none() {

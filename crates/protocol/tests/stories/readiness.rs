@@ -5,7 +5,9 @@ use std::sync::Arc;
 use larkspur_grid::Side;
 use larkspur_protocol::readiness::Abstention;
 use larkspur_protocol::{Endpoint, Input, Machine, Node, NodeSettings};
-use larkspur_wire::{BAND_CUSTODIANS, NOTICE, Network, Reason, SLOT, Time, VERSION, ValidatorSet};
+use larkspur_wire::{
+    BAND_CUSTODIANS, LATEST_VERSION, NOTICE, Network, Reason, SLOT, Time, ValidatorSet,
+};
 
 use crate::support::{Population, TestNet, blob, ms};
 
@@ -76,7 +78,7 @@ fn a_restarted_node_is_not_ready_until_the_slot_that_it_may_not_decide_is_over()
 fn nobody_takes_part_in_a_slot_of_an_unknown_version_and_all_do_in_the_next() {
     let mut population = Population::new(40).with_set(1, 0..40);
     let first = &mut population.chain.sets[0];
-    *first = Arc::new(ValidatorSet::clone(first).with_version(VERSION + 1));
+    *first = Arc::new(ValidatorSet::clone(first).with_version(LATEST_VERSION + 1));
     let mut net = TestNet::new(population);
     net.population.nodes().for_each(|who| net.start_node(who, |_| true));
     net.start_builder();

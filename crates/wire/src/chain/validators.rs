@@ -19,7 +19,7 @@ use crate::chain::committee::{draw_committee, draw_seats};
 
 use crate::duties::{Duties, Terms};
 use crate::identity::{Identity, PublicKey, Validator};
-use crate::limits::VERSION;
+use crate::limits::{FIRST_VERSION, LATEST_VERSION};
 
 /// How the chain's input contradicts itself, or what the chain said before.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -86,7 +86,8 @@ impl PartialEq for CachedDuties {
 impl Eq for CachedDuties {}
 
 impl ValidatorSet {
-    /// The set of `members`, given in any order, that takes over at `first_slot`.
+    /// The set of `members`, given in any order, that takes over at `first_slot`. It has the first
+    /// version of the protocol, until it is [given another](Self::with_version).
     pub fn new(
         first_slot: u64,
         members: impl IntoIterator<Item = Identity>,
@@ -107,7 +108,7 @@ impl ValidatorSet {
         let (running_stakes, builders, network_keys) = Default::default();
         Ok(Self {
             first_slot,
-            version: VERSION,
+            version: FIRST_VERSION,
             numbers,
             keys,
             running_stakes,
@@ -187,7 +188,7 @@ impl ValidatorSet {
 
     /// Whether this program implements that version. If not, it takes no part in the set's slots.
     pub fn is_version_known(&self) -> bool {
-        self.version == VERSION
+        (FIRST_VERSION..=LATEST_VERSION).contains(&self.version)
     }
 
     /// The builders that it names, in ascending order of their numbers.
