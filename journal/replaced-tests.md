@@ -816,3 +816,10 @@ Nobody else has checked these.
 | `settling::assert_stay_ready`, the judge of `store/histories` | They demand no unsure slot again. A story that the design leaves unsure says of how many slots, and until when. The judge excuses only custody-101. |
 | The storm's D1 to D5 | Stricter: only `published` ends a put, `failed` and `abandoned` are breaks, and no put is excused for its age. No play was run with them. |
 | `restarted_among_silent` | As strict. It waits 40 slots at most for the seats. |
+
+## Since 4bc85499: two races
+
+| Test | What was wrong | Its successor | Checked by |
+|---|---|---|---|
+| `restart_within_a_slot` | It needed one restarted node to get the announcement before its peers' hellos. A node takes over its saved view, so in two runs of two none did. | Stricter: the peers answer only after the announcement, and every restarted node must blame its view. | nobody yet |
+| `tests/nitro`, "that key is revoked" | A revocation closes the key's connections. The test parsed the error of such a call as JSON. | As strict: it waits for a 401, and then checks the body. | nobody yet |

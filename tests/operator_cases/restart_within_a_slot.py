@@ -28,23 +28,34 @@ def votes(slot):
     return [vote["available"] for voter, vote in fleet.chain.votes.get(slot, {}).items() if int(voter) in restarted]
 
 
-def play_slot_after_restarts(paused=()):
+def signal_all(members: list[Member], number: signal.Signals) -> None:
+    for member in members:
+        member.process.send_signal(number)
+
+
+def has_heard_of(node: Member, slot: int) -> bool:
+    return node.ask("/chain/v1/status")[1]["latest_slot"] == str(slot)
+
+
+def play_slot_after_restarts(paused=(), late=()):
     """Restarts the nodes and plays the next slot, without the members in `paused`.
 
+    Those in `late` answer nobody until the restarted nodes have its announcement.
     Returns the slot, and the verdicts of the restarted nodes that joined in time to decide it.
     """
     fleet.sleep_until_next_start()
     slot = len(fleet.chain.slots)
+    signal_all(late, signal.SIGSTOP)
     each(lambda it: restart(*it), list(enumerate(restarted.values())))
     wait_for("the next slot is announced", lambda: len(fleet.chain.slots) > slot)
-    for member in paused:
-        member.process.send_signal(signal.SIGSTOP)
+    signal_all(paused, signal.SIGSTOP)
     time.sleep(1)
-    for node in restarted.values():
-        node.process.send_signal(signal.SIGCONT)
+    signal_all(list(restarted.values()), signal.SIGCONT)
+    if late:
+        wait_for("they have heard of it", lambda: all(has_heard_of(node, slot) for node in restarted.values()))
+        signal_all(late, signal.SIGCONT)
     wait_for("the next slot is over", lambda: fleet.slots_run > slot)
-    for member in paused:
-        member.process.send_signal(signal.SIGCONT)
+    signal_all(paused, signal.SIGCONT)
     answers = {node: node.ask(f"/chain/v1/verdicts/{slot}") for node in restarted.values()}
     return slot, {node: verdict for node, (status, verdict) in answers.items() if status == 200}
 
@@ -65,12 +76,13 @@ reasons = [verdict["reason"] for node, verdict in verdicts.items() if has_warned
 check(reasons, f"{len(reasons)} of them had a thin view when it was announced")
 check(set(reasons) <= {"held", "counted", "thin_view"}, f"and each of those had a ground or blamed its view {reasons}")
 
-# Without a blob they all have to give up, however soon they find their peers.
-slot, verdicts = play_slot_after_restarts(paused=[fleet.builder])
+# Without a blob they all have to give up, however soon after the announcement they find their peers.
+others = [node for node in fleet.nodes if node not in restarted.values()]
+slot, verdicts = play_slot_after_restarts(paused=[fleet.builder], late=others)
 check(not fleet.chain.decisions[str(slot)]["accepted"], "the chain went without a blob")
 check(not votes(slot), f"none of them voted {votes(slot)}")
 unsure = [node for node, verdict in verdicts.items() if verdict["reason"] == "thin_view"]
-check(unsure, f"{len(unsure)} of them abstained for a thin view")
+check(unsure and len(unsure) == len(verdicts), f"{len(unsure)} of {len(verdicts)} abstained for a thin view")
 check(all(has_warned(node, slot) for node in unsure), "and had said so in their logs")
 
 fleet.wait_until_ready(list(restarted.values()))
