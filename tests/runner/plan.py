@@ -34,6 +34,7 @@ QUICK_SKIPS = [
 
 PACKAGES, CARGO_TOOLS = "install/packages", "install/cargo"
 RELEASE, SUITES, EXAMPLE = "build/release", "build/suites", "build/example"
+GOSSIP = "--manifest-path bench/gossip/Cargo.toml"
 EXAMPLE_OPTIONS = "--locked --manifest-path examples/bft-chain/Cargo.toml"
 CLIPPY = "cargo clippy --workspace --all-targets -- -D warnings"
 
@@ -78,10 +79,12 @@ def preparations() -> list[Step]:
 def lints() -> list[Step]:
     # Real-time tests call Cargo in the example's own build folder, and must not wait for its lock.
     apart = f"CARGO_TARGET_DIR='{suites.TARGET / 'lint'}'"
+    gossip = f"cargo fmt --check {GOSSIP} && {apart} cargo clippy --locked {GOSSIP} -- -D warnings"
     return [
         shell("lint/rustfmt", "cargo fmt --all --check", PACKAGES),
         shell("lint/clippy", CLIPPY, PACKAGES, SUITES),
         shell("lint/example", f"{apart} cargo clippy --all-targets {EXAMPLE_OPTIONS} -- -D warnings", PACKAGES),
+        shell("lint/gossip", gossip, PACKAGES),
         shell("lint/deny", "cargo deny check licenses sources bans", CARGO_TOOLS),
         shell("lint/doc", "RUSTDOCFLAGS='-D warnings' cargo doc --workspace --no-deps", SUITES),
         shell("rust/doc", "cargo test --workspace --no-fail-fast --doc", SUITES),
