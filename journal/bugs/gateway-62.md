@@ -1,28 +1,36 @@
 # gateway-62: a batcher that followed the guide lost batches
 
 **Showed.** Six puts of one client were answered shuffled (real), and op-node drops frames that are out of order. The guide advised such parallel puts, and left out `da_commitment_type` (read).
+After a first fix, frames that reached the gateway out of order were still confirmed in that order, and a batcher could post its answers in any order.
 
-**Cause.** Each put was answered when its own read-back ended.
+**Cause.** A frame was confirmed with no ground to think that the one before it would reach L1 first.
 
-**Fix.** Confirmations are in order, and frames fail with an earlier put: see [the decision](../order-of-puts.md). The guide gives every setting, and says to keep to one request.
+**Fix.** See [the decision](../order-of-puts.md). By default, all frames that one client has in flight together get 409. With `gateway.op_stack`, a frame is confirmed once what precedes it is on L1, within a channel and across channels.
 
-**Test.** The case `op_batcher`, and the tests in `gateway/order.rs`.
+**Test.** The cases `concurrent_batcher` and `op_batcher`, and the tests in `node/src/api/frame_order` and `gateway/order.rs`.
 
-**Open.** Frames that reach the gateway out of order are confirmed in that order, as the marked case `frames_out_of_order` shows. The gateway cannot wait for the earlier frame, which another gateway may have confirmed. Nor could that stop a concurrent batcher from posting its answers in another order.
-
-**Cost.** A put waits for its client's earlier ones, and 20 ms more.
+**Cost.** A put waits for its client's earlier ones, and 20 ms more. After a failed put of frames, the client's next waits for up to 12 s.
 
 **Found by.** An independent check.
 
-**Proof that no design avoids it.** A batcher has frames 1 and 2 in flight, and posts each commitment when its own thread gets to it. In history A it posts them in the order of their answers. In history B the thread of frame 1 stalls after it has read its answer, and frame 2 reaches L1 first.
-The gateway's inputs are the same in both, up to its last answer: Alt-DA has no call by which a batcher says that it has posted. It must answer both puts in history A, so it does in B, where op-node drops a frame.
-The marked test's narrower demand fails too. A gateway that gets only frame 2 cannot tell a frame 1 that is still on its way from one that a standby on another archive has just confirmed, or that the batcher has posted as calldata. To refuse frame 2 would stall that rollup for good.
+## What remains
 
-## An independent check
+A gateway with no view of L1 confirms a frame that comes alone, though the one before it is not on L1. The marked case `frames_out_of_order` shows that.
+It takes a concurrent batcher whose earlier request is delayed for the whole of the later put, or goes to another gateway, or whose thread stalls for that long between its answer and its post.
 
-This judgement is model-labelled, and was made by reading.
+**Proof that no design avoids it.** The gateway sees its clients' calls and the Larkspur network, and not L1. It gets a channel's second frame, again and again, and no blob has the first.
 
-**It stands only for a gateway that sees nothing but the Alt-DA calls.** The marked test, which has no L1, lies inside that.
+- In history S the batcher sends one request at a time, and the first frame is on L1. It went there as calldata, or under the commitment of the DA layer from which the rollup is just moving. op-node drops the channel, with that frame, unless the second is on L1 within 50 blocks. So the gateway must confirm within 600 s.
+- In history T the batcher is concurrent, and its request for the first frame is still on its way after 600 s. op-node drops the second frame if it is confirmed.
 
-It falls in general, because L1 shows what a batcher has posted. A gateway that watches the batch inbox can answer frame 2 only once frame 1 is there, as a commitment or as calldata, and whoever confirmed it.
-That is right in both histories. It needs an Ethereum node and the inbox's address, and is no faster than one request at a time.
+The gateway's inputs are the same in both, so it does the same in both, and one of them loses a frame. The marked case is T, for those 600 s. A gateway that demanded a view of L1 would stall S, which follows the guide.
+We choose for S. A stalled thread is no different: Alt-DA has no call by which a batcher says that it has posted, so the calls are those of a batcher that sends one request at a time.
+
+**A view of L1 moves this bound, and cannot remove it.** While the gateway's nodes are down or stand still, it is the gateway above, so after 600 s it acts as that one.
+And if a frame stays out of the inbox for 600 s and 50 blocks, the next is confirmed. The batcher may have seen it in a block that was then replaced, in which case it waits for the rest of the channel for good.
+That looks the same as a thread that has stalled for so long. The unit tests `failed_nodes_leave_the_default_rule` and `a_lost_frame_holds_its_channel_for_ten_minutes` pin both choices.
+
+## An independent check of the first proof
+
+This judgement is model-labelled, and was made by reading. The first proof claimed that no gateway could order a concurrent batcher. The check found that it stood only for a gateway that sees nothing but the Alt-DA calls,
+because L1 shows what a batcher has posted. `gateway.op_stack` grew from its design. The proof above has not been checked yet.

@@ -17,6 +17,11 @@ by_hand.GRID = 128
 by_hand.configure = functools.partial(by_hand.configure, up_mbit=50)
 fleet = Fleet(size=8)
 gateway = fleet.gateways[0]
+# As for a batcher that posts its commitments in order. The case `concurrent_batcher` has the default.
+gateway.kill()
+gateway.add_config("concurrent_frames = true\n")
+gateway.start()
+fleet.wait_until_ready([gateway])
 
 
 def frame(size: int) -> bytes:

@@ -20,6 +20,8 @@ const TIMEOUT: Duration = Duration::from_secs(30);
 const RETRY_FOR: Duration = Duration::from_secs(2);
 /// The longest answer that is read. A block with only its transactions' hashes is far shorter.
 const ANSWER_BYTES_MAX: usize = 4 << 20;
+/// The same for a block with its transactions, whose bytes are doubled by hex.
+const WHOLE_BLOCK_BYTES_MAX: usize = 32 << 20;
 
 /// An account or a contract.
 pub type Address = Hex<20>;
@@ -122,6 +124,7 @@ pub trait Transport: Send + Sync {
 struct Http {
     url: Url,
     client: reqwest::Client,
+    answer_bytes_max: usize,
 }
 
 impl Http {
@@ -131,7 +134,7 @@ impl Http {
         let (mut answer, mut body) = (post.body(request.to_string()).send().await?, Vec::new());
         while let Some(chunk) = answer.chunk().await? {
             body.extend(chunk);
-            if body.len() > ANSWER_BYTES_MAX {
+            if body.len() > self.answer_bytes_max {
                 return Err(EthereumError::Malformed(name));
             }
         }
@@ -162,6 +165,15 @@ pub struct Ethereum(pub Arc<dyn Transport>);
 impl Ethereum {
     /// A client of the node at `url`.
     pub fn new(url: &str) -> Result<Self, EthereumError> {
+        Self::connect(url, ANSWER_BYTES_MAX)
+    }
+
+    /// A client of the node at `url` that can read blocks with their transactions.
+    pub fn for_whole_blocks(url: &str) -> Result<Self, EthereumError> {
+        Self::connect(url, WHOLE_BLOCK_BYTES_MAX)
+    }
+
+    fn connect(url: &str, answer_bytes_max: usize) -> Result<Self, EthereumError> {
         let url = Url::parse(url).map_err(|_| EthereumError::NotAUrl)?;
         let http = reqwest::Client::builder().no_proxy().redirect(Policy::none()).timeout(TIMEOUT);
         let http = match url.scheme() {
@@ -170,7 +182,7 @@ impl Ethereum {
             "http" => http.tls_certs_only([]),
             _ => return Err(EthereumError::NotAUrl),
         };
-        Ok(Self(Arc::new(Http { url, client: http.build()? })))
+        Ok(Self(Arc::new(Http { url, client: http.build()?, answer_bytes_max })))
     }
 
     /// Calls `method` with an array of `parameters`.

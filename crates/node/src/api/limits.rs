@@ -10,10 +10,18 @@ use larkspur_http::Party;
 use larkspur_http::ration::{Claim, Ration};
 use larkspur_http::uploads::Uploads;
 
+use super::frame_order::FrameOrder;
 use crate::metrics::Metrics;
 
 /// The longest input that the OP Stack derives from under a Keccak commitment.
 pub(crate) const OP_NODE_INPUT_BYTES_MAX: usize = 130_672;
+
+/// What keeps op-node from dropping a payload that has been confirmed.
+pub(crate) struct OpRules {
+    pub keccak_bytes_max: usize,
+    pub frame_bytes_max: usize,
+    pub frame_order: FrameOrder,
+}
 
 /// The limits on calls. One that is within them is never cut off for another.
 pub(super) struct Limits {
@@ -25,6 +33,7 @@ pub(super) struct Limits {
     pub parts: Arc<Ration>,
     pub keccak_bytes_max: usize,
     pub frame_bytes_max: usize,
+    pub frame_order: FrameOrder,
     pub metrics: Arc<Metrics>,
 }
 

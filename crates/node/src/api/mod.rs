@@ -21,6 +21,7 @@ mod decisions;
 mod durable_puts;
 mod evidence;
 mod fence;
+pub(crate) mod frame_order;
 mod history;
 pub mod jwt;
 mod lenient;

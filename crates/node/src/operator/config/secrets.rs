@@ -29,7 +29,14 @@ pub(super) fn check_urls(config: &Config) -> Result<(), InvalidSetting> {
     let nodes = gateway.nodes.iter().map(|url| ("gateway.nodes", url));
     let sources = archive.sources.iter().map(|url| ("archive.sources", url));
     let ethereum = gateway.nitro.iter().map(|nitro| ("gateway.nitro.ethereum", &nitro.ethereum));
-    match nodes.chain(sources).chain(ethereum).find(|(_, url)| is_in_the_clear(url)) {
+    let op_stack = gateway.op_stack.iter().flat_map(|stack| {
+        [
+            ("gateway.op_stack.ethereum", &stack.ethereum),
+            ("gateway.op_stack.op_node", &stack.op_node),
+        ]
+    });
+    match nodes.chain(sources).chain(ethereum).chain(op_stack).find(|(_, url)| is_in_the_clear(url))
+    {
         Some((key, _)) if !http.plaintext => Err(InvalidSetting::new(key, IN_THE_CLEAR)),
         _ => Ok(()),
     }

@@ -2,6 +2,7 @@
 
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 use std::path::PathBuf;
+use std::time::Duration;
 
 use discv5::Enr;
 use larkspur_nitro::Rollup;
@@ -12,7 +13,8 @@ use larkspur_text::json::Hex;
 use larkspur_text::secret::SecretUrl;
 use serde::{Deserialize, Deserializer, Serialize, de};
 
-use crate::api::limits::OP_NODE_INPUT_BYTES_MAX;
+use crate::api::frame_order::{FrameOrder, Watch};
+use crate::api::limits::{OP_NODE_INPUT_BYTES_MAX, OpRules};
 use crate::error::InvalidSetting;
 
 const NO_ADDRESS: &str = "the record has no IP address or no UDP port; its node must know its own \
@@ -191,6 +193,18 @@ pub struct Gateway {
     pub keccak_bytes_max: usize,
     /// The most data in a frame that is taken from an OP Stack batcher. Other payloads have no such limit.
     pub frame_bytes_max: usize,
+    /// Whether one client may have several puts of OP Stack frames in flight.
+    ///
+    /// A batcher can then put more than one frame in a slot, which carries 83 kB/s (derived). It is off
+    /// because op-batcher posts commitments in the order of its threads, and op-node drops those that
+    /// are out of order. Turn it on only for a fork that orders them. See `journal/order-of-puts.md`.
+    pub concurrent_frames: bool,
+    /// With this table, a frame is confirmed only once what precedes it is on L1.
+    ///
+    /// A concurrent op-batcher then posts in order. It is off because it needs two more nodes, serves
+    /// one rollup, and is slower than one request at a time. Turn it on if you do not control the
+    /// batcher's settings. See `journal/order-of-puts.md`.
+    pub op_stack: Option<OpStack>,
     /// Whether to serve anybody, with no API key. A gateway needs this or `clients`, even on loopback.
     ///
     /// Clients then need no secret. That gain was not measured. It is off because anybody who
@@ -217,10 +231,47 @@ impl Default for Gateway {
             patience_s: larkspur_gateway::DEFAULT_PATIENCE.as_secs(),
             keccak_bytes_max: OP_NODE_INPUT_BYTES_MAX,
             frame_bytes_max: OP_NODE_FRAME_BYTES_MAX,
+            concurrent_frames: false,
+            op_stack: None,
             open: false,
             clients: Vec::new(),
             nitro: None,
         }
+    }
+}
+
+impl Gateway {
+    /// The rules for an OP Stack batcher's puts.
+    pub(crate) fn op_rules(&self) -> Result<OpRules, InvalidSetting> {
+        let watch = self.op_stack.as_ref().map(OpStack::connect).transpose()?;
+        let put_timeout = Duration::from_secs(self.patience_s);
+        Ok(OpRules {
+            keccak_bytes_max: self.keccak_bytes_max,
+            frame_bytes_max: self.frame_bytes_max,
+            frame_order: FrameOrder::new(watch, self.concurrent_frames, put_timeout),
+        })
+    }
+}
+
+/// The table `[gateway.op_stack]`: where a gateway sees what its rollup's batcher has posted.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct OpStack {
+    /// The URL of an L1 node's JSON-RPC.
+    pub ethereum: SecretUrl,
+    /// The URL of the JSON-RPC of the op-node that the batcher follows.
+    pub op_node: SecretUrl,
+    /// The account from which the batcher posts.
+    pub batcher: Address,
+}
+
+impl OpStack {
+    fn connect(&self) -> Result<Watch, InvalidSetting> {
+        let ethereum = Ethereum::for_whole_blocks(self.ethereum.expose())
+            .map_err(|error| InvalidSetting::new("gateway.op_stack.ethereum", error))?;
+        let op_node = Ethereum::new(self.op_node.expose())
+            .map_err(|error| InvalidSetting::new("gateway.op_stack.op_node", error))?;
+        Ok(Watch::new(ethereum, op_node, self.batcher))
     }
 }
 
