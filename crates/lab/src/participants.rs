@@ -4,14 +4,13 @@
 //! They differ only in their addresses and in their kind of [`Keys`].
 
 use std::collections::BTreeMap;
-use std::collections::BTreeSet;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::sync::Arc;
 
 use larkspur_protocol::{AddressBook, LinkRates, Setup, View};
 use larkspur_wire::{
     Addresses, Contact, DevChain, Identity, Keys, PublicKey, SecretKey, SlotBuilder, Time,
-    Validator, ValidatorSet,
+    Validator,
 };
 
 use crate::population::{Population, Who};
@@ -96,22 +95,9 @@ impl Participants {
             let Contact { validator, address } = builders[population.builder_of(slot) as usize];
             SlotBuilder { validator, key: public_keys[validator.0 as usize], address }
         });
-        let identity =
-            |validator: Validator| Identity { validator, key: public_keys[validator.0 as usize] };
-        let set = |first_slot| {
-            let members = population.validators_of(first_slot).into_iter().map(identity);
-            let with_stake = |member: Identity| (member, population.stake(member.validator.0));
-            let set = match population.is_staked() {
-                true => ValidatorSet::staked(first_slot, members.map(with_stake)),
-                false => ValidatorSet::new(first_slot, members),
-            };
-            let version = population.scenario().chain.version_of(first_slot);
-            Arc::new(set.expect("each has a key of its own").with_version(version))
-        };
-        let changes = population.scenario().churn.changes(population.scenario().slots);
-        let mut first_slots = BTreeSet::from([0, population.scenario().chain.upgrade_slot]);
-        first_slots.extend(changes);
-        let sets = first_slots.into_iter().map(set).collect();
+        let key_of = |validator: Validator| public_keys[validator.0 as usize];
+        let set = |first_slot| Arc::new(population.validator_set(first_slot, key_of));
+        let sets = population.scenario().first_slots().into_iter().map(set).collect();
         let chain = DevChain {
             seed: population.chain_seed(),
             network,

@@ -5,12 +5,13 @@
 //! the committee is just on time against liars, and most other nodes are not
 //! (`journal/network-size.md`). An operator should have at least twice as much.
 
+use std::num::NonZeroU8;
 use std::time::Duration;
 
 use larkspur_grid::{STRANDS_MAX, Side};
-use larkspur_protocol::LinkRates;
 use larkspur_protocol::tuning::blobs::PIECE_OVERHEAD;
 use larkspur_protocol::tuning::roll_call::POLL_GAP_MIN;
+use larkspur_protocol::{LinkRates, is_count_sure};
 use larkspur_verdict::DOWN_MAX;
 use larkspur_wire::{Network, Timing, Validator, ValidatorSet, column_bands, strands_per_row};
 
@@ -99,7 +100,7 @@ pub(crate) fn as_many_equals(set: &ValidatorSet) -> u32 {
 /// Whether a member of `set` has the time for the polls of its count. Only a set with stakes needs them.
 pub fn has_time_to_poll(network: &Network, set: &ValidatorSet) -> bool {
     let polling_s = || POLLED_SHARE * (POLL_GAP_MIN * as_many_equals(set)).as_secs_f64();
-    !set.is_staked() || polling_s() <= usable_s(network, COUNTING_TIME.as_secs_f64())
+    set.duties(network).is_none() || polling_s() <= usable_s(network, COUNTING_TIME.as_secs_f64())
 }
 
 /// The least link with which `validator` keeps up in `set`, whether or not that has stakes.
@@ -132,6 +133,37 @@ pub(crate) fn link_among(
     )
 }
 
+/// The cap on lanes that the chain should name for `set`, whose validators have the links that `link_of` gives. There
+/// is none if each carries its lanes as it is, or if the honest could not pass a count under the cap.
+pub fn advised_lanes_max(
+    network: &Network,
+    set: &ValidatorSet,
+    link_of: impl Fn(Validator) -> LinkRates,
+) -> Option<NonZeroU8> {
+    let duties = set.duties(network)?;
+    let lane_bits = band_link(network, duties.bands(), 0).down_bits_per_s / 2;
+    let too_many = |(index, &validator)| {
+        let carried = link_of(validator).down_bits_per_s / lane_bits;
+        (carried < duties.bands_at(index).into()).then_some(carried as u8)
+    };
+    let cap = NonZeroU8::new(set.numbers().iter().enumerate().filter_map(too_many).min()?)?;
+    let capped = set.clone().with_lanes_max(Some(cap));
+    let under_cap = capped.duties(network)?;
+    let is_heeded = (0..set.len()).all(|index| under_cap.bands_at(index) <= cap.get().into());
+    (is_heeded && is_count_sure(network, &capped)).then_some(cap)
+}
+
+/// Checks that every validator of `set` can keep the promises, with the link that `link_of` gives.
+pub fn check_all(
+    network: &Network,
+    set: &ValidatorSet,
+    link_of: impl Fn(Validator) -> LinkRates,
+) -> Result<(), Shortfall> {
+    set.numbers()
+        .iter()
+        .try_for_each(|&validator| check_in_set(network, set, validator, link_of(validator)))
+}
+
 /// Checks that `validator` can keep the promises in `set` with this `link`.
 pub fn check_in_set(
     network: &Network,
@@ -142,6 +174,7 @@ pub fn check_in_set(
     let Some(kept) = bands_by_stake(network, set, validator) else {
         return check_custodian(network, set.len() as u32, link).map_err(|mut shortfall| {
             let equals = ValidatorSet::staked(0, set.iter().map(|member| (member, 1)));
+            let equals = equals.map(|equals| equals.with_version(set.version()));
             if shortfall.resource != Resource::HonestShare
                 && equals
                     .is_ok_and(|equals| check_in_set(network, &equals, validator, link).is_ok())

@@ -152,7 +152,7 @@ impl Holdable {
 
     /// The same for the links that the chain asks of `set`. A builder goes by this.
     pub fn as_published_in(network: &Network, set: &ValidatorSet) -> Self {
-        match set.is_staked() {
+        match set.duties(network).is_some() {
             true => Self::in_set(network, set, published_link(network, MODEST_UP_BITS_PER_S)),
             false => Self::as_published(network, set.len() as u32),
         }

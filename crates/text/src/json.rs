@@ -5,6 +5,7 @@
 use std::fmt;
 use std::marker::PhantomData;
 use std::net::SocketAddr;
+use std::num::NonZeroU8;
 use std::str::FromStr;
 use std::sync::Arc;
 
@@ -288,6 +289,8 @@ pub struct ValidatorSetJson {
     first_slot: Decimal<u64>,
     #[serde(default = "first_version", skip_serializing_if = "is_first_version")]
     version: Decimal<u8>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    lanes_max: Option<Decimal<NonZeroU8>>,
     validators: Vec<IdentityJson>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     builders: Vec<IdentityJson>,
@@ -326,6 +329,7 @@ impl From<&ValidatorSet> for ValidatorSetJson {
         Self {
             first_slot: Decimal(set.first_slot()),
             version: Decimal(set.version()),
+            lanes_max: set.lanes_max().map(Decimal),
             validators: (0..set.len()).map(|index| IdentityJson::member(set, index)).collect(),
             builders: set.builders().iter().map(|&it| it.into()).collect(),
         }
@@ -351,6 +355,7 @@ impl TryFrom<ValidatorSetJson> for ValidatorSet {
             None => Self::new(text.first_slot.0, text.validators.iter().map(member))?,
         };
         set.with_version(text.version.0)
+            .with_lanes_max(text.lanes_max.map(|cap| cap.0))
             .with_builders(text.builders.iter().map(member))
             .map(|set| set.with_network_keys(text.network_keys()))
     }

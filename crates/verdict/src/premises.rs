@@ -14,8 +14,8 @@ pub const DOWN_MAX: f64 = 0.05;
 
 /// The logarithm of one quarter of [`ERROR_MAX`], shared among so many `tries`.
 ///
-/// One quarter is for the counts of custodians, and one for a count of members. The rest is spare, or
-/// goes to the draws of a set with stakes.
+/// One quarter is for the counts of custodians, and one for a count of members. An eighth goes to a count
+/// [by the deal](crate::Stakes::by_deal), and the rest is spare.
 pub(crate) fn ln_budget(tries: f64) -> f64 {
     assert!(tries >= 1.0);
     (ERROR_MAX / 4.0 / tries).ln()

@@ -16,6 +16,7 @@ use rustc_hash::FxHashMap;
 
 use crate::Peer;
 use crate::count::Count;
+use crate::deal::Deal;
 use crate::premises::Premises;
 use crate::stakes::Stakes;
 
@@ -112,6 +113,7 @@ pub struct StakeCount {
     polled_share: f64,
     yes_share: f64,
     leads: Vec<f64>,
+    deal: Option<Deal>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -154,7 +156,24 @@ impl StakeCount {
             custodian.add_to(&mut leads, -stakes.colluding);
             unpolled.extend(std::iter::repeat_n(holder.peer, polls_at_once(custodian.share)));
         }
-        Self { stakes, unpolled, custodians, polled: 0, polled_share: 0.0, yes_share: 0.0, leads }
+        let deal =
+            stakes.richest.as_ref().map(|richest| richest.dealt(|peer| custodians[&peer].bands));
+        Self {
+            stakes,
+            unpolled,
+            custodians,
+            polled: 0,
+            polled_share: 0.0,
+            yes_share: 0.0,
+            leads,
+            deal,
+        }
+    }
+
+    /// The share of the stake that passes by the deal of the richest, given which of them have said "yes" so far. There is
+    /// none unless its limits [go by the deal](Stakes::by_deal).
+    pub fn deal_limit(&self) -> Option<f64> {
+        self.deal.as_ref().map(Deal::limit)
     }
 
     fn mark_polled(&mut self, peer: Peer) {
@@ -187,12 +206,14 @@ impl Counter for StakeCount {
         if !std::mem::replace(&mut custodian.has_said_yes, true) {
             self.yes_share += custodian.share;
             custodian.add_to(&mut self.leads, 1.0);
+            self.deal.iter_mut().for_each(|deal| deal.said_yes(peer));
         }
         true
     }
 
     fn passes(&self) -> bool {
         self.stakes.passes(self.yes_share, &self.leads)
+            || self.deal_limit().is_some_and(|limit| self.yes_share >= limit)
     }
 
     fn holds_own_columns(&mut self, listener: Peer) -> bool {

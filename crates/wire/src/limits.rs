@@ -4,6 +4,8 @@ use std::net::SocketAddr;
 
 use larkspur_grid::{CELL_BYTES, PIECE_BYTES_MAX, Side};
 
+use crate::chain::share::Share;
+
 /// Columns in a lane, which is also the narrowest band. No grid has more than 128 lanes.
 pub const fn lane_width(side: Side) -> u16 {
     if side.get() <= Side::FULL.get() { 4 } else { 8 }
@@ -41,6 +43,8 @@ pub const BANDS_OF_POOREST_MAX: u16 = 4;
 /// The most column bands that a validator keeps, unless a few have so much of the stake that the bands would
 /// lack custodians. Their pieces come at about 400 Mbit/s, and twice that overran a link of 1 Gbit/s.
 pub const BANDS_OF_RICHEST: u16 = 32;
+/// The share of colluders up to which the honest validators alone can make a count. Version 2 then shares each blob out.
+pub const SHARING_COLLUDERS_MAX: Share = Share::from_thousandths(350).unwrap();
 /// The fewest seats drawn by stake that other nodes count. With fewer, the honest members too often
 /// have too few by chance, so those nodes count custodians.
 pub const SEATS_COUNTED_MIN: usize = 300;

@@ -12,11 +12,8 @@ use larkspur_verdict::{Class, Question};
 
 use crate::chain::slot::{Network, SlotInfo};
 use crate::identity::Validator;
+use crate::limits::SHARING_COLLUDERS_MAX;
 use crate::lottery::ring_key;
-
-/// The share of colluders, in thousandths, up to which the honest validators alone can make a count. Every
-/// custodian then vouches to every member, so that colluders who keep quiet delay no vote.
-const ALL_VOUCH_THOUSANDTHS: usize = 350;
 
 /// One group that is counted, in the order of its ring.
 pub struct Ring {
@@ -26,17 +23,22 @@ pub struct Ring {
 
 /// How many of each group vouch to a listener of this `class`.
 ///
-/// None do in a set with stakes, whose count goes by stake. Nor do custodians vouch to the many nodes outside a
+/// None do where a count goes by stake, or by several bands each. Nor do custodians vouch to the many nodes outside a
 /// small committee, which poll for their yeses.
 pub fn arc(network: &Network, info: &SlotInfo, class: Class) -> usize {
     let question = info.question_of(class);
     let colluders = usize::from(network.colluders_max.thousandths());
-    if (class, question) == (Class::Other, Question::Custodian) || info.validators.is_staked() {
+    let is_polled = match question {
+        Question::Custodian => class == Class::Other || info.validators.duties(network).is_some(),
+        Question::Member => info.validators.is_staked(),
+    };
+    if is_polled {
         return 0;
     }
     let bands = usize::from(network.bands(&info.validators));
     match (class, question) {
-        (Class::Member, _) if colluders <= ALL_VOUCH_THOUSANDTHS => usize::MAX,
+        // The honest alone can make a count, so colluders who keep quiet need delay no vote.
+        (Class::Member, _) if network.colluders_max <= SHARING_COLLUDERS_MAX => usize::MAX,
         // The lead that the count needs over all bands: for crashes, for the builder's choice of bands, and for luck.
         // One in ten may be down or slow.
         (_, Question::Custodian) => (100 * info.validators.len() + 5000 * bands + 40_000)

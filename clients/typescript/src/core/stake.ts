@@ -35,12 +35,12 @@ export function drawSeats(stakes: Stakes, randomness: Bytes, size: number): numb
   return Array.from({ length: size }, holder).sort((a, b) => a - b);
 }
 
-/** How many column bands a slot has, if its set has these stakes. */
-export function stakedBandCount(grid: Grid, stakes: Stakes): number {
-  return stakes.size < 128 ? 1 : Math.min(grid.side / 4, 128);
+/** The duty of a validator with this `stake` of the `total`, who has `kept` so many bands. */
+export function dutyOf(stake: bigint, total: bigint, kept: number): Duty {
+  return { kept, weight: (stake * WHOLE_WEIGHT) / total / BigInt(kept) || 1n };
 }
 
-/** Each validator's duty, by its number. `colludersMax` is in thousandths. */
+/** Each validator's duty where no count is relied on, by its number. `colludersMax` is in thousandths. */
 export function duties(stakes: Stakes, bands: number, colludersMax: number): Map<number, Duty> {
   const [total, honest] = [sum(stakes.values()), Math.max(950 - colludersMax, 50)];
   const places = BigInt(bands * Math.floor(19_200 / honest));
@@ -54,7 +54,7 @@ export function duties(stakes: Stakes, bands: number, colludersMax: number): Map
   for (let least = 1; ; least++) {
     const duty = (stake: bigint): Duty => {
       const kept = Math.min(Math.max(Number((stake * places + total - 1n) / total), least), most);
-      return { kept, weight: (stake * WHOLE_WEIGHT) / total / BigInt(kept) || 1n };
+      return dutyOf(stake, total, kept);
     };
     const all = new Map([...stakes].map(([number, stake]) => [number, duty(stake)]));
     const squares = sum([...all.values()].map(({ kept, weight }) => BigInt(kept) * weight ** 2n));

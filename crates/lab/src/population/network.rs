@@ -4,7 +4,9 @@ use larkspur_grid::Side;
 use larkspur_protocol::LinkRates;
 use larkspur_sizing::capacity;
 use larkspur_sizing::capacity::Shortfall;
-use larkspur_wire::{Network, Share, column_bands};
+use larkspur_wire::{
+    FIRST_VERSION, Network, SHARING_COLLUDERS_MAX, Share, Validator, column_bands,
+};
 
 use super::Population;
 use crate::rng::secret;
@@ -35,7 +37,10 @@ impl Population {
         let (network, validators) = (self.network(), self.scenario.network.nodes as u32);
         let bands = |validators| column_bands(network.side, validators, network.band_custodians);
         let needed_mbit = capacity::custodian_link(&network, validators).up_bits_per_s as f64 / 1e6;
-        (2..bands(u32::MAX)).contains(&bands(validators))
+        let is_shared = self.scenario.chain.version_of(0) > FIRST_VERSION
+            && network.colluders_max <= SHARING_COLLUDERS_MAX;
+        !is_shared
+            && (2..bands(u32::MAX)).contains(&bands(validators))
             && self.scenario.links.classes.iter().any(|class| class.up_mbit < needed_mbit)
     }
 
@@ -54,30 +59,22 @@ impl Population {
         if has_it { rmem_max } else { Machines::default().rmem_max }
     }
 
-    /// Checks the builder's link and each class of node as an operator's process would. The lab
-    /// runs a scenario that fails all the same.
+    /// The rates of the link of `validator`.
+    pub(super) fn link_rates(&self, validator: Validator) -> LinkRates {
+        let class = self.scenario.links.classes[self.places.class(validator.0)];
+        LinkRates::new((class.up_mbit * 1e6) as u64, (class.down_mbit * 1e6) as u64)
+    }
+
+    /// Checks the links of the builder and of each validator as an operator's process would, in every set of the
+    /// run. The lab runs a scenario that fails all the same.
     pub fn check_capacity(&self) -> Result<(), Shortfall> {
-        let (network, links) = (self.network(), &self.scenario.links);
-        let link = |up: f64, down: f64| LinkRates::new((up * 1e6) as u64, (down * 1e6) as u64);
-        if let Some(set) = self.staked_set() {
-            for &validator in set.numbers() {
-                let class = links.classes[self.places.class(validator.0)];
-                capacity::check_in_set(
-                    &network,
-                    &set,
-                    validator,
-                    link(class.up_mbit, class.down_mbit),
-                )?;
-            }
+        let (network, builder) =
+            (self.network(), (self.scenario.links.builder_up_mbit * 1e6) as u64);
+        for set in self.scenario.first_slots().into_iter().take(FIRST_SLOTS as usize) {
+            let set = self.stand_in_set(set);
+            capacity::check_all(&network, &set, |validator| self.link_rates(validator))?;
+            capacity::check_builder(&network, set.len() as u32, LinkRates::new(builder, builder))?;
         }
-        for class in links.classes.iter().filter(|_| !self.is_staked()) {
-            capacity::check_custodian(
-                &network,
-                self.nodes(),
-                link(class.up_mbit, class.down_mbit),
-            )?;
-        }
-        let builder = link(links.builder_up_mbit, links.builder_up_mbit);
-        capacity::check_builder(&network, self.nodes(), builder)
+        Ok(())
     }
 }

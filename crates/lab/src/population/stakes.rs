@@ -1,5 +1,8 @@
 //! Each node's stake, by the scenario's `network.stake`, and the seats that it wins.
 
+use std::num::NonZeroU8;
+
+use larkspur_sizing::capacity;
 use larkspur_wire::{
     DevChain, Identity, PublicKey, Validator, ValidatorSet, digest, draw_committee, draw_seats,
 };
@@ -54,15 +57,34 @@ impl Population {
             || self.newcomers == 0 && self.needs_narrow_bands()
     }
 
-    /// The first set if it has stakes, with keys that only stand in for the nodes' own, which are slow to make.
-    pub(super) fn staked_set(&self) -> Option<ValidatorSet> {
-        let member = |validator: Validator| {
-            let key = PublicKey(digest("larkspur lab stand-in key", &[&validator.0.to_le_bytes()]));
-            (Identity { validator, key }, self.stake(validator.0))
+    /// The set that begins at `first_slot`, if each validator has the key that `key_of` gives.
+    pub fn validator_set(
+        &self,
+        first_slot: u64,
+        key_of: impl Fn(Validator) -> PublicKey,
+    ) -> ValidatorSet {
+        let members = self.validators_of(first_slot).into_iter();
+        let members = members.map(|validator| Identity { validator, key: key_of(validator) });
+        let with_stake = |member: Identity| (member, self.stake(member.validator.0));
+        let set = match self.is_staked() {
+            true => ValidatorSet::staked(first_slot, members.map(with_stake)),
+            false => ValidatorSet::new(first_slot, members),
         };
-        let members = self.is_staked().then(|| self.validators_of(0))?.into_iter().map(member);
-        let set = ValidatorSet::staked(0, members).expect("each has a key of its own");
-        Some(set.with_version(self.scenario.chain.version_of(0)))
+        let set = set.expect("each has a key of its own");
+        let set = set.with_version(self.scenario.chain.version_of(first_slot));
+        // Unless the scenario says, the chain names the cap that its operators are advised to.
+        let advised =
+            || capacity::advised_lanes_max(&self.network(), &set, |peer| self.link_rates(peer));
+        let lanes_max = self.scenario.chain.lanes_max.map_or_else(advised, NonZeroU8::new);
+        set.with_lanes_max(lanes_max)
+    }
+
+    /// The same with keys that only stand in for the nodes' own, which are slow to make.
+    pub fn stand_in_set(&self, first_slot: u64) -> ValidatorSet {
+        let key_of = |Validator(number)| {
+            PublicKey(digest("larkspur lab stand-in key", &[&number.to_le_bytes()]))
+        };
+        self.validator_set(first_slot, key_of)
     }
 
     /// The holder of each seat of `slot`, in order.

@@ -15,6 +15,8 @@ pub struct Chain {
     pub version: u8,
     /// The slots before this one have the first version instead, and a new set begins with it.
     pub upgrade_slot: u64,
+    /// The cap on lanes that its sets name, or 0 for none. By default it is what the doctor advises for the links.
+    pub lanes_max: Option<u8>,
     /// The length of a slot.
     #[default(Timing::DEFAULT.slot().as_millis() as u64)]
     pub slot_ms: u64,

@@ -133,7 +133,8 @@ async fn validators(
         larkspur_wire::FIRST_VERSION => String::new(),
         later => format!(r#""version":"{later}","#),
     };
-    let before = format!(r#"{{"first_slot":"{}",{version}"validators":["#, set.first_slot());
+    let cap = set.lanes_max().map_or(String::new(), |cap| format!(r#""lanes_max":"{cap}","#));
+    let before = format!(r#"{{"first_slot":"{}",{version}{cap}"validators":["#, set.first_slot());
     let entries = (0..set.len()).map(move |index| IdentityJson::member(&set, index));
     Ok(long_list(before, entries, "]}"))
 }

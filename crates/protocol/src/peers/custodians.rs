@@ -1,6 +1,6 @@
 //! Who keeps which band in one slot, and how a band's work is shared among its custodians.
 //!
-//! Without stakes the custodians of a band are equals. With stakes each has a
+//! In a set without [duties](ValidatorSet::duties) the custodians of a band are equals. With them each has a
 //! [weight](larkspur_wire::Duties::weight_at), and whoever picks among them goes by that.
 //!
 //! Invariants:
@@ -37,7 +37,7 @@ impl Group {
 struct Roster {
     randomness: Hash,
     bands: FxHashMap<Band, Group>,
-    /// Those whose home each column band is, and everybody's weight. Both are empty without stakes.
+    /// Those whose home each column band is, and everybody's weight. Both are empty without duties.
     homes: FxHashMap<Band, Group>,
     weights: FxHashMap<Validator, u64>,
     /// The weights of all column bands together.
@@ -77,7 +77,7 @@ impl Custodians {
         Self { roster: self.roster.clone(), is_at_home: self.is_weighted() }
     }
 
-    /// Whether the slot's set has stakes.
+    /// Whether the slot's set has [duties](ValidatorSet::duties), so that a validator may keep several bands.
     pub fn is_weighted(&self) -> bool {
         !self.roster.weights.is_empty()
     }
@@ -92,7 +92,7 @@ impl Custodians {
         self.group(band).map_or(&[], |group| &group.members)
     }
 
-    /// The weights of all column bands together. Without stakes that is the number of validators.
+    /// The weights of all column bands together. Without duties that is the number of validators.
     pub fn total_weight(&self) -> u64 {
         self.roster.total_weight
     }

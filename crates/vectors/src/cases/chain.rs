@@ -79,6 +79,7 @@ pub fn stake() -> Plan {
     let mut plan = Plan::new(json!({
             "context": context_json(), "stakes": [[3, "40000"], [40, "900"], [957, "70"]],
             "colluders_max": 340, "committee": 12, "validator": 0, "key": public_of(0),
+            "version": 1, "has_stakes": true, "lanes_max": null,
     }));
     let full = |validator, stakes: Value, colluders_max| {
         json!({
@@ -98,7 +99,60 @@ pub fn stake() -> Plan {
     plan.valid("4,000 equals keep three", full(7, json!([[4000, "32"]]), 340));
     plan.valid("8,192 equals keep one", full(7, json!([[8192, "32"]]), 340));
     plan.valid("stakes that fill 64 bits", full(7, json!([[255, "72340172838076673"]]), 340));
+    add_shares(&mut plan);
     plan
+}
+
+/// The duties of version 2.
+fn add_shares(plan: &mut Plan) {
+    let mut add = |name, stakes: &Value, mut set: Value| {
+        let usual = json!({"/version": 2, "/context/side": 512, "/stakes": stakes});
+        for (path, value) in usual.as_object().expect("it is an object") {
+            set.as_object_mut().expect("it is an object").entry(path).or_insert(value.clone());
+        }
+        plan.valid(name, set);
+    };
+    let equals = |count: u32| json!([[count, "1"]]);
+    let runs = (0..16).map(|step| {
+        json!([1 << (step / 2), (1_000_000 * 2_u64.pow(step) / 3_u64.pow(step)).to_string()])
+    });
+    let uneven = Value::from_iter(runs);
+    let unstaked = || json!({"/has_stakes": false});
+    add("version 2: four keep the whole blob", &equals(4), unstaked());
+    add("version 2: so do four with stakes", &equals(4), json!({}));
+    add("version 2: a hundred keep twelve lanes", &equals(100), unstaked());
+    add("version 2: more on a small grid", &equals(100), json!({"/context/side": 64}));
+    add("version 2: fewer if few collude", &equals(100), json!({"/colluders_max": 100}));
+    add("version 2: no shares against 35.1%", &equals(100), json!({"/colluders_max": 351}));
+    add("version 2: 8,000 pass by the lead", &equals(8000), unstaked());
+    add("version 2: 10,000 keep one lane", &equals(10_000), unstaked());
+    add("version 2: or two if the chain allows it", &equals(10_000), json!({"/lanes_max": 2}));
+    add("version 2: a rich validator keeps half", &uneven, json!({}));
+    add("version 2: a poor one keeps little", &uneven, json!({"/validator": 500}));
+    add("version 2: or a quarter if that costs little", &json!([[1, "20"], [999, "1"]]), json!({}));
+    add(
+        "version 2: a cap that leaves the slack",
+        &json!([[1, "50"], [999, "1"]]),
+        json!({"/lanes_max": 44}),
+    );
+    add(
+        "version 2: a cap that takes the slack",
+        &json!([[1, "150"], [850, "1"]]),
+        json!({"/lanes_max": 44}),
+    );
+    add(
+        "version 2: a cap that allows for no crashes",
+        &json!([[1, "220"], [780, "1"]]),
+        json!({"/lanes_max": 44}),
+    );
+    add("version 2: a cap that is too low", &uneven, json!({"/lanes_max": 8}));
+    add("version 2: a cap above half", &uneven, json!({"/lanes_max": 255}));
+    add("version 2: stakes that fill 64 bits", &json!([[255, "72340172838076673"]]), json!({}));
+    add(
+        "version 2: cheap keys",
+        &json!([[40, "400000000000000000"], [900, "1"]]),
+        json!({"/validator": 40}),
+    );
 }
 
 pub fn vote() -> Plan {

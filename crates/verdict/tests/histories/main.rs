@@ -8,10 +8,12 @@
 //! |---|---|
 //! | `world` | the circumstances of a history, and how one is played |
 //! | `bugs` | planted bugs, which must be found |
+//! | `shared` | histories in which validators have stakes, and keep several bands each |
 //!
 //! `SEEDS=FROM..TO` chooses the histories. `tests/verdict-histories` plays a million.
 
 mod bugs;
+mod shared;
 mod world;
 
 use std::ops::Range;

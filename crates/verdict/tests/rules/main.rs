@@ -1,6 +1,7 @@
 //! One small test for each rule, which fails without it. `spec/roll-call.md` lists them by name.
 
 mod count;
+mod deal;
 mod findings;
 mod reach;
 mod stakes;

@@ -5,21 +5,32 @@ use std::sync::Arc;
 use larkspur_grid::Context;
 use larkspur_verdict::{Premises, Stakes};
 
-use crate::assignment::Band;
+use crate::assignment::{Band, column_bands};
 use crate::chain::slot::Network;
 use crate::chain::validators::ValidatorSet;
 use crate::duties::{Duties, KeptBands, Terms};
 use crate::identity::Identity;
 
 impl ValidatorSet {
-    /// How many column bands its members keep on `network`, if they have stakes.
+    /// How many column bands its members keep on `network`, unless they are equals who keep one each.
     pub fn duties(&self, network: &Network) -> Option<Arc<Duties>> {
-        let Network { band_custodians, colluders_max, .. } = *network;
-        let terms = Terms { bands: network.bands(self), band_custodians, colluders_max };
-        self.is_staked().then(|| self.duties_on(terms))
+        self.duties_on(self.terms(network)).into_owned()
     }
 
-    /// The limits of its counts on `network`, if it has stakes and its slots have a roll call.
+    /// How many column bands its slots have on `network`.
+    pub(crate) fn bands_on(&self, network: &Network) -> u16 {
+        match &*self.duties_on(self.terms(network)) {
+            Some(duties) => duties.bands(),
+            None => column_bands(network.side, self.len() as u32, network.band_custodians),
+        }
+    }
+
+    fn terms(&self, &Network { side, band_custodians, colluders_max, .. }: &Network) -> Terms {
+        let (version, is_staked, lanes_max) = (self.version(), self.is_staked(), self.lanes_max());
+        Terms { side, band_custodians, colluders_max, version, is_staked, lanes_max }
+    }
+
+    /// The limits of its counts on `network`, if it has [duties](Self::duties) and its slots have a roll call.
     pub fn count_limits(&self, network: &Network) -> Option<Arc<Stakes>> {
         let duties = self.duties(network)?;
         Premises::has_roll_call(network.bands(self))

@@ -4,6 +4,7 @@
 //! slot had none. Only a [`Decision`] does either. Each one names the slot that was decided before
 //! it, so a decision that was missed can be told from a slot number that the chain skipped.
 
+use std::num::NonZeroU8;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
@@ -88,6 +89,8 @@ impl Certificate {
 const SAME_SET: u8 = 0;
 const NEW_SET: u8 = 1;
 const NEW_STAKED_SET: u8 = 2;
+/// A cap on the lanes follows, and then a set of either kind.
+const NEW_CAPPED_SET: u8 = 3;
 
 /// Encodes or decodes the slots of one stream. A validator set is large, so it is written only
 /// when it differs from that of the slot before.
@@ -149,6 +152,9 @@ impl SlotCodec {
 impl ValidatorSet {
     /// Appends the encoding.
     pub fn encode(&self, out: &mut Vec<u8>) {
+        if let Some(lanes_max) = self.lanes_max() {
+            out.put_slice(&[NEW_CAPPED_SET, lanes_max.get()]);
+        }
         out.put_u8(if self.is_staked() { NEW_STAKED_SET } else { NEW_SET });
         out.put_u64_le(self.first_slot());
         put_identities(out, &self.iter().collect::<Vec<_>>());
@@ -163,6 +169,10 @@ impl ValidatorSet {
     }
 
     fn decode_as(kind: u8, input: &mut Cursor) -> Result<Self, Malformed> {
+        let (lanes_max, kind) = match kind {
+            NEW_CAPPED_SET => (Some(NonZeroU8::new(input.u8()?).ok_or(Malformed)?), input.u8()?),
+            _ => (None, kind),
+        };
         let (first_slot, members) = (input.u64()?, identities(input)?);
         let set = match kind {
             NEW_SET => Self::new(first_slot, members),
@@ -174,7 +184,7 @@ impl ValidatorSet {
         };
         let set = set.map_err(|_| Malformed)?;
         let set = set.with_builders(identities(input)?).map_err(|_| Malformed)?;
-        Ok(set.with_version(input.u8()?))
+        Ok(set.with_version(input.u8()?).with_lanes_max(lanes_max))
     }
 }
 

@@ -10,7 +10,9 @@
 //! A set does not say where a validator is, or whether it is up. Each node finds that out for
 //! itself, and no two nodes need agree on it.
 
+use std::borrow::Cow;
 use std::fmt;
+use std::num::NonZeroU8;
 use std::sync::{Arc, OnceLock};
 
 use larkspur_grid::Hash;
@@ -61,6 +63,7 @@ pub enum Contradiction {
 pub struct ValidatorSet {
     first_slot: u64,
     version: u8,
+    lanes_max: Option<NonZeroU8>,
     /// The members' numbers, in ascending order. They are kept apart from the keys so that a search
     /// touches little memory.
     numbers: Vec<Validator>,
@@ -75,7 +78,7 @@ pub struct ValidatorSet {
 
 /// A set's duties on the first network that it was asked about. They are no part of its value.
 #[derive(Clone, Default)]
-struct CachedDuties(OnceLock<Arc<Duties>>);
+struct CachedDuties(OnceLock<(Terms, Option<Arc<Duties>>)>);
 
 impl PartialEq for CachedDuties {
     fn eq(&self, _: &Self) -> bool {
@@ -109,6 +112,7 @@ impl ValidatorSet {
         Ok(Self {
             first_slot,
             version: FIRST_VERSION,
+            lanes_max: None,
             numbers,
             keys,
             running_stakes,
@@ -178,7 +182,17 @@ impl ValidatorSet {
 
     /// The same set, for slots that have this `version` of the protocol.
     pub fn with_version(self, version: u8) -> Self {
-        Self { version, ..self }
+        Self { version, duties: CachedDuties::default(), ..self }
+    }
+
+    /// The same set, with this [cap on the lanes](Self::lanes_max).
+    pub fn with_lanes_max(self, lanes_max: Option<NonZeroU8>) -> Self {
+        Self { lanes_max, duties: CachedDuties::default(), ..self }
+    }
+
+    /// The most lanes that a validator keeps where version 2 shares the blobs out, if the chain has named a cap.
+    pub fn lanes_max(&self) -> Option<NonZeroU8> {
+        self.lanes_max
     }
 
     /// The version of the protocol that its slots have.
@@ -294,10 +308,10 @@ impl ValidatorSet {
     }
 
     /// Its members' duties on these `terms`.
-    pub(crate) fn duties_on(&self, terms: Terms) -> Arc<Duties> {
-        let work_out = || Arc::new(Duties::new(terms, self.stakes()));
-        let cached = self.duties.0.get_or_init(work_out);
-        if cached.terms == terms { cached.clone() } else { work_out() }
+    pub(crate) fn duties_on(&self, terms: Terms) -> Cow<'_, Option<Arc<Duties>>> {
+        let work_out = || Duties::new(terms, &Vec::from_iter(self.stakes())).map(Arc::new);
+        let (cached_terms, cached) = self.duties.0.get_or_init(|| (terms, work_out()));
+        if *cached_terms == terms { Cow::Borrowed(cached) } else { Cow::Owned(work_out()) }
     }
 
     fn stake_at(&self, index: usize) -> u64 {

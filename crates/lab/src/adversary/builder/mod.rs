@@ -1,6 +1,7 @@
 //! A malicious builder: an honest one, with a [`BuilderStrategy`] for each slot that the scenario names.
 
 mod band_sender;
+mod best_bands;
 mod decoy;
 mod equivocate;
 mod forge;

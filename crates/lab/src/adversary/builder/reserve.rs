@@ -4,11 +4,14 @@
 //! is left when this stops is the reserve. As long as it has any cell, nobody can rebuild the blob by
 //! decoding lines, even if every cell that was ever released has reached an honest node.
 
+use std::collections::BTreeMap;
+
 use fixedbitset::FixedBitSet;
 use larkspur_grid::{Axis, Column, Context, LineId, Position, Row, Side};
 use larkspur_protocol::Custodians;
 use larkspur_wire::Band;
 
+use super::best_bands::best_bands;
 use crate::adversary::targets::weakest_bands;
 use crate::population::Population;
 use crate::scenario::Pattern;
@@ -123,7 +126,8 @@ impl Reserve {
 }
 
 /// The columns that the pattern of a slot touches. They come band by band, from those with the
-/// fewest honest custodians, so that as few nodes as possible are left to say "no".
+/// fewest honest custodians, so that as few nodes as possible are left to say "no". Where validators keep
+/// several bands, those that serve the most honest stake in full come last.
 pub(in crate::adversary) fn withheld_columns(
     population: &Population,
     context: &Context,
@@ -136,9 +140,21 @@ pub(in crate::adversary) fn withheld_columns(
             .next_multiple_of(Band::width(context, Axis::Column).into()),
         Pattern::Rows | Pattern::Random => side.get(),
     };
-    let lines = weakest_bands(population, context, custodians)
-        .into_iter()
-        .flat_map(|(band, _)| band.lines());
+    let mut bands = weakest_bands(population, context, custodians);
+    let mut keepers = BTreeMap::<u32, u128>::new();
+    for (band, honest) in &bands {
+        honest.iter().for_each(|peer| *keepers.entry(peer.0).or_default() |= 1 << band.index);
+    }
+    if keepers.values().any(|bands| bands.count_ones() > 1) {
+        let with_stake = |(node, bands)| (population.stake(node) as f64, bands);
+        let released =
+            (side.get().saturating_sub(count)) / usize::from(Band::width(context, Axis::Column));
+        let (rng, keepers) =
+            (&mut population.rng("best bands", context.slot), keepers.into_iter().map(with_stake));
+        let best = best_bands(rng, &Vec::from_iter(keepers), bands.len(), released);
+        bands.sort_by_key(|(band, _)| best >> band.index & 1);
+    }
+    let lines = bands.into_iter().flat_map(|(band, _)| band.lines());
     lines.take(count).map(|line| Column(line.index())).collect()
 }
 

@@ -80,13 +80,13 @@ impl Counting {
         let is_voucher = |peer| vouchers.contains(&Validator(peer));
         let limits = slot.info.validators.count_limits(&env.network());
         let mut count: AnyCount = match (question, limits) {
-            (Question::Member, None) => Box::new(
+            (Question::Member, Some(limits)) if slot.info.validators.is_staked() => {
+                Box::new(SeatCount::new(&mut env.rng, &limits, numbers(&slot.info.committee)))
+            }
+            (Question::Member, _) => Box::new(
                 Count::of_members(&mut env.rng, &premises, numbers(&slot.info.committee))
                     .beginning_with(is_voucher),
             ),
-            (Question::Member, Some(limits)) => {
-                Box::new(SeatCount::new(&mut env.rng, &limits, numbers(&slot.info.committee)))
-            }
             (Question::Custodian, None) => Box::new(
                 Count::of_custodians(&mut env.rng, &premises, bands())
                     .beginning_with(is_voucher)
