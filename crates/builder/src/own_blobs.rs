@@ -87,7 +87,7 @@ impl OwnBlobs {
     pub async fn give(&self, context: Context, blob: Bytes) -> Result<Header, BlobRefusal> {
         let (slot, bytes) = (context.slot, blob.clone());
         // Every cell is hashed, however short the blob.
-        let grid = compute(context.side.capacity_bytes(), move || Grid::of_blob(context, bytes));
+        let grid = compute(context.capacity, move || Grid::of_blob(context, bytes));
         let grid = Arc::new(grid.await?);
         let commitment = *grid.manifest().commitment();
         self.reach(slot).await;

@@ -116,7 +116,9 @@ impl Request {
 
 pub(super) fn put_network(out: &mut Vec<u8>, network: &Network) {
     out.put_slice(&network.chain);
-    let numbers = [network.side.get() as u32, network.committee, network.samples];
+    out.put_u16_le(network.side.get() as u16);
+    out.put_u16_le(network.blob_bytes.map_or(0, |bytes| (bytes >> 20) as u16));
+    let numbers = [network.committee, network.samples];
     numbers.into_iter().for_each(|number| out.put_u32_le(number));
     out.put_u16_le(network.colluders_max.thousandths());
     out.put_u32_le(network.member_down_mbit);
@@ -130,7 +132,9 @@ pub(super) fn put_network(out: &mut Vec<u8>, network: &Network) {
 pub(super) fn network(input: &mut Cursor) -> Result<Network, Malformed> {
     Ok(Network {
         chain: input.array()?,
-        side: Side::new(input.u32()? as _).map_err(|_| Malformed)?,
+        side: Side::new(input.u16()?.into()).map_err(|_| Malformed)?,
+        blob_bytes: Some(u32::from(input.u16()?).saturating_mul(1 << 20))
+            .filter(|&bytes| bytes > 0),
         committee: input.u32()?,
         samples: input.u32()?,
         colluders_max: Share::from_thousandths(input.u16()?).ok_or(Malformed)?,

@@ -2,14 +2,14 @@
 #![allow(missing_docs, reason = "criterion's macros make undocumented functions")]
 
 use std::hint::black_box;
+use std::sync::Arc;
 use std::time::Duration;
 
 use criterion::{BatchSize, Criterion, criterion_group, criterion_main};
 use larkspur_grid::*;
 
 const SIDE: Side = Side::FULL;
-const CONTEXT: Context =
-    Context { chain: [1; 32], slot: 7, randomness: [2; 32], side: SIDE, bands: 128 };
+const CONTEXT: Context = Context::square([1; 32], 7, [2; 32], SIDE);
 const PARITY_COLUMN: LineId = LineId::Column(Column(300));
 
 fn blob() -> Vec<u8> {
@@ -41,6 +41,18 @@ fn builder(criterion: &mut Criterion) {
         group.bench_function(format!("512 parity strands/{threads} cores"), |bencher| {
             let strands = |encoder: &mut StrandEncoder| pool.install(|| encoder.strands(512..1024));
             bencher.iter_batched_ref(new_encoder, strands, BatchSize::PerIteration);
+        });
+    }
+}
+
+fn tall(criterion: &mut Criterion) {
+    let mut group = criterion.benchmark_group("tall");
+    group.sample_size(10).sampling_mode(criterion::SamplingMode::Flat);
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(8).build().unwrap();
+    for mib in [128, 288, 576, 1024] {
+        group.bench_function(format!("commit {mib} MiB/8 cores"), |bencher| {
+            let blob: Arc<[u8]> = blob().repeat(mib / 32).into();
+            bencher.iter(|| pool.install(|| Grid::of_blob(CONTEXT, Arc::clone(&blob)).unwrap()));
         });
     }
 }
@@ -91,8 +103,9 @@ fn pages(criterion: &mut Criterion, manifest: &Manifest) {
     let (commitment, mut group) = (*manifest.commitment(), criterion.benchmark_group("pages"));
     group.bench_function("new", |b| b.iter(|| Pages::new(manifest)));
     let all = Pages::new(manifest);
-    let some: Vec<_> =
-        scattered(pages_needed(SIDE), page_count(SIDE)).map(|i| (i, all.page(i))).collect();
+    let some: Vec<_> = scattered(pages_needed(SIDE.square()), page_count(SIDE.square()))
+        .map(|i| (i, all.page(i)))
+        .collect();
     let some = some.iter().map(|(index, page)| (*index, &page[..]));
     let page = all.page(9);
     group.bench_function("verify", |b| b.iter(|| verify_page(&CONTEXT, &commitment, 9, &page)));
@@ -120,6 +133,6 @@ criterion_group! {
     config = Criterion::default()
         .warm_up_time(Duration::from_millis(300))
         .measurement_time(Duration::from_secs(1));
-    targets = builder, strands, committed
+    targets = builder, tall, strands, committed
 }
 criterion_main!(benches);

@@ -1,7 +1,7 @@
 //! What the builder signs, and the circumstances that it is bound to.
 
 use crate::fingerprint::fingerprint_bytes;
-use crate::geometry::Side;
+use crate::geometry::{Axis, Shape, Side};
 use crate::hash::{Domain, Hash, ShortHash};
 
 /// Where and when a grid is published. Its hashes mean nothing in any other context.
@@ -13,14 +13,37 @@ pub struct Context {
     pub slot: u64,
     /// The prior block's randomness.
     pub randomness: Hash,
-    /// The size of the grid.
+    /// The number of columns.
     pub side: Side,
     /// The number of bands into which the columns are divided among their custodians: a power of
     /// two. It follows from the chain's word on the slot, and no hash depends on it.
     pub bands: u16,
+    /// The length of the longest blob that the slot may have. Pages and strands of a longer one are
+    /// refused before any work is done on them. No hash depends on it, so stored blobs outlive it.
+    pub capacity: usize,
+    /// The version of the protocol that the slot has. No hash depends on it.
+    pub version: u8,
 }
 
 impl Context {
+    /// The context of a network of the first version with one band, whose grids are all square.
+    pub const fn square(chain: Hash, slot: u64, randomness: Hash, side: Side) -> Self {
+        Self {
+            chain,
+            slot,
+            randomness,
+            side,
+            bands: 1,
+            capacity: side.capacity_bytes(),
+            version: 1,
+        }
+    }
+
+    /// The grid of the longest blob that the slot may have.
+    pub fn tallest(&self) -> Shape {
+        Shape::new(self.side, self.capacity)
+    }
+
     /// `domain`, narrowed to this context.
     pub(crate) fn bind(&self, domain: Domain) -> Domain {
         let (slot, side) = (self.slot.to_le_bytes(), (self.side.get() as u16).to_le_bytes());
@@ -45,6 +68,11 @@ pub struct Commitment {
 impl Commitment {
     /// The size of the encoding.
     pub const BYTES: usize = 4 + 32 + 32 + 16;
+
+    /// The size of its grid.
+    pub fn shape(&self, side: Side) -> Shape {
+        Shape::new(side, self.length as usize)
+    }
 
     /// The fields in order, the length little-endian.
     pub fn to_bytes(&self) -> [u8; Self::BYTES] {
@@ -72,11 +100,11 @@ fn field<const N: usize>(bytes: &[u8; Commitment::BYTES], offset: usize) -> [u8;
 }
 
 /// The size of a manifest: its roots, and a fingerprint for each data column.
-pub(crate) const fn manifest_bytes(side: Side) -> usize {
-    roots_bytes(side) + side.half() * fingerprint_bytes(side)
+pub(crate) const fn manifest_bytes(shape: Shape) -> usize {
+    roots_bytes(shape) + shape.side().half() * fingerprint_bytes(shape.side())
 }
 
-/// The size of the roots of all rows and columns.
-pub(crate) const fn roots_bytes(side: Side) -> usize {
-    2 * side.get() * size_of::<Hash>()
+/// The size of the roots of all rows, and of all segments of the columns.
+pub(crate) const fn roots_bytes(shape: Shape) -> usize {
+    (shape.height() + shape.side().get() * shape.segments(Axis::Column)) * size_of::<Hash>()
 }

@@ -13,7 +13,7 @@ use rayon::prelude::*;
 
 use crate::code::{Extender, prefetch};
 use crate::commitment::Context;
-use crate::geometry::{CELL_BYTES, Column, Side};
+use crate::geometry::{Axis, CELL_BYTES, Column, Side};
 use crate::hash::{Domain, Hash};
 use crate::layout::Layout;
 use crate::manifest::Manifest;
@@ -61,6 +61,7 @@ fn run(line: &[u8], index: usize) -> &[u8] {
 /// The manifest of a `blob` that fits the grid.
 pub(crate) fn manifest(context: Context, blob: &[u8]) -> Manifest {
     let (half, layout) = (context.side.half(), Layout::new(context.side, blob.len()));
+    let data_rows = layout.shape().data_rows();
     let data_column = |column: usize| &blob[layout.blob_range(Column(column as u16))];
 
     let extend_rows = |index| {
@@ -81,14 +82,16 @@ pub(crate) fn manifest(context: Context, blob: &[u8]) -> Manifest {
         leaves
     };
     let roots = |leaves: Vec<Vec<Hash>>| {
-        let column_roots: Vec<_> = leaves.iter().map(|leaves| LineTree::root_of(leaves)).collect();
+        let levels = 0..layout.shape().segment_levels(Axis::Column);
+        let segments = |leaves: &Vec<Hash>| LineTree::ancestors(leaves, levels.clone());
+        let column_roots = Vec::from_iter(leaves.iter().flat_map(segments));
         (across(leaves), column_roots)
     };
     let hash_data_column = |column| {
         // Hashing is slow enough to hide the wait for memory, so it reads the blob before the copy does.
         let hashed = domain.hash_chunks::<CELL_BYTES>(data_column(column));
         COLUMNS.with_borrow_mut(|[cells, ..]| {
-            cells.reset(half, CELL_BYTES);
+            cells.reset(data_rows, CELL_BYTES);
             data_column(column).chunks(CELL_BYTES).for_each(|cell| cells.push(cell));
             hash_column(cells, hashed)
         })
@@ -96,14 +99,20 @@ pub(crate) fn manifest(context: Context, blob: &[u8]) -> Manifest {
     // Rows wait for memory and columns for the processor, so each thread takes them in turns.
     let strips = (0..half / STRIP_LINES).into_par_iter().with_max_len(1);
     let rows_and_columns = |index| {
-        let rows = (index * STRIP_LINES < layout.used_rows()).then(|| extend_rows(index));
+        let each = layout.used_rows().div_ceil(half);
+        let is_used = |strip: &usize| strip * STRIP_LINES < layout.used_rows();
+        let rows = Vec::from_iter((index * each..).take(each).filter(is_used).map(extend_rows));
         (rows, roots((index * STRIP_LINES..).take(STRIP_LINES).map(hash_data_column).collect()))
     };
     let (parity_rows, mut hashed): (Vec<_>, Vec<_>) = strips.clone().map(rows_and_columns).unzip();
     let parity_rows: Vec<Strip> = parity_rows.into_iter().flatten().collect();
     hashed.par_extend(strips.map(|index| {
         COLUMNS.with_borrow_mut(|columns| {
-            gather(columns, half, parity_rows.iter().flatten().map(|row| run(row.bytes(), index)));
+            gather(
+                columns,
+                data_rows,
+                parity_rows.iter().flatten().map(|row| run(row.bytes(), index)),
+            );
             roots(columns.iter_mut().map(|cells| hash_column(cells, Vec::new())).collect())
         })
     }));
@@ -143,9 +152,11 @@ mod tests {
     #[test]
     fn a_grid_that_keeps_only_its_blob_equals_one_that_keeps_its_cells() {
         for side in [16, 32, 128].map(|side| Side::new(side).unwrap()) {
-            let context = Context { chain: [1; 32], slot: 7, randomness: [2; 32], side, bands: 1 };
+            let context = Context::square([1; 32], 7, [2; 32], side);
             let full = side.capacity_bytes();
-            for length in [0, 1, 512, 513, side.half_line_bytes() + 1, full / 3, full - 1, full] {
+            let square = [0, 1, 512, 513, side.half_line_bytes() + 1, full / 3, full - 1, full];
+            let tall = [full + 1, 2 * full, 5 * full / 2, 4 * full + 600, 9 * full - 1];
+            for length in square.into_iter().chain(tall) {
                 let mut blob = vec![0; length];
                 Domain::CHALLENGE.expand(&[], &mut blob);
                 let whole = Grid::commit(context, &blob).unwrap();
@@ -154,7 +165,7 @@ mod tests {
                 let id = LineId::Column(Column(13));
                 assert_eq!(lean.line(id), whole.line(id));
             }
-            assert!(Grid::of_blob(context, vec![0; full + 1]).is_err());
+            assert!(Grid::of_blob(context, vec![0; side.tallest_capacity_bytes() + 1]).is_err());
         }
     }
 }

@@ -9,6 +9,8 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 pub enum Error {
     #[error("the grid side must be a power of two from 16 to 1024, not {0}")]
     BadSide(usize),
+    #[error("the cells are not those of a grid for a blob of this length")]
+    WrongShape,
     #[error("a blob of {length} bytes does not fit a grid that holds {capacity}")]
     BlobTooLong { length: usize, capacity: usize },
     #[error("cannot lay out {used_rows} rows with lane width {lane_width} and split {split}")]
@@ -33,7 +35,7 @@ impl Error {
     /// The name that the specification gives this refusal.
     pub fn reason(self) -> &'static str {
         match self {
-            Self::BadSide(_) | Self::BadStrandLayout { .. } => "malformed",
+            Self::BadSide(_) | Self::WrongShape | Self::BadStrandLayout { .. } => "malformed",
             Self::BlobTooLong { .. } => "blob_too_long",
             Self::WrongLength { .. } => "wrong_length",
             Self::OutOfRange => "out_of_range",

@@ -10,13 +10,14 @@
 //! probability below 2^-15, and there are fewer than 2^508 such sets of columns at the full side.
 //! So for each grid
 //! that a builder tries, all passing columns belong to one blob, except with probability 2^-137.
+//! None of this depends on the grid's height.
 //!
 //! This is of the family of ZODA (Evans, Mohnblatt and Angeris, 2025), which checks an encoding
 //! against random linear combinations drawn after the commitment, and of the homomorphic
 //! fingerprints of Hendricks, Ganger and Reiter (PODC 2007).
 
 use crate::code::{self, Pairs, SHARD_ALIGN_BYTES, Symbol, Task};
-use crate::geometry::{CELL_BYTES, Side};
+use crate::geometry::{CELL_BYTES, Shape, Side};
 use crate::hash::{Domain, Hash};
 
 /// The number of pairs of vectors in a challenge. It is the fewest that give 128 bits of security at
@@ -39,10 +40,11 @@ pub struct Challenge(Pairs);
 impl Challenge {
     /// Draws the challenge of a grid from its `lines_root`, which also binds the context and the
     /// blob's length.
-    pub fn new(side: Side, lines_root: &Hash) -> Self {
-        let mut vectors = vec![0; pairs(side) * Self::pair_bytes(side)];
+    pub fn new(shape: Shape, lines_root: &Hash) -> Self {
+        let pair_bytes = CELL_BYTES + shape.data_rows() * size_of::<Symbol>();
+        let mut vectors = vec![0; pairs(shape.side()) * pair_bytes];
         Domain::CHALLENGE.expand(lines_root, &mut vectors);
-        Self(Pairs::new(&vectors, side.half()))
+        Self(Pairs::new(&vectors, shape.data_rows()))
     }
 
     /// The fingerprint of a column that starts with `cells`, and is zero from there to its middle.
@@ -50,10 +52,6 @@ impl Challenge {
         let mut fingerprint = Vec::with_capacity(fingerprint_bytes(Side::MAX));
         Task::Fold { cells, pairs: &self.0, results: &mut fingerprint }.run();
         fingerprint
-    }
-
-    fn pair_bytes(side: Side) -> usize {
-        CELL_BYTES + side.half() * size_of::<Symbol>()
     }
 }
 

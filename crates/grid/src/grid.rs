@@ -1,4 +1,4 @@
-//! The builder's side: extending a blob to a square of cells, and committing to them.
+//! The builder's side: extending a blob to a grid of cells, and committing to them.
 //!
 //! The two steps are separate, and the second takes the cells as they come. Whether they are a
 //! codeword is for custodians to find out.
@@ -12,7 +12,7 @@ use crate::code;
 use crate::commitment::Context;
 use crate::committer;
 use crate::error::{Error, Result};
-use crate::geometry::{Axis, CELL_BYTES, Column, LineId, Position, Row, Side};
+use crate::geometry::{Axis, CELL_BYTES, Column, LineId, Position, Row, Shape, Side, check_fits};
 use crate::hash::{Domain, Hash};
 use crate::layout::Layout;
 use crate::line::Line;
@@ -21,10 +21,10 @@ use crate::tree::LineTree;
 
 type Cell = [u8; CELL_BYTES];
 
-/// A square of cells that nothing has been committed to yet.
+/// A grid of cells that nothing has been committed to yet.
 #[derive(Clone, PartialEq, Eq)]
 pub struct Cells {
-    side: Side,
+    shape: Shape,
     /// The upper half by rows and the lower half by columns, as they come out of the encoder.
     upper_rows: Vec<Vec<u8>>,
     lower_columns: Vec<Vec<u8>>,
@@ -32,21 +32,22 @@ pub struct Cells {
 
 /// Lays a blob out and extends it, first along the rows and then down the columns.
 pub fn extend(side: Side, blob: &[u8]) -> Result<Cells> {
-    side.check_fits(blob.len())?;
+    check_fits(blob.len(), side.tallest_capacity_bytes())?;
     let (half, layout) = (side.half(), Layout::new(side, blob.len()));
+    let shape = layout.shape();
     let extend_row = |row| {
         if row >= layout.used_rows() {
             return vec![0; side.get() * CELL_BYTES];
         }
         code::encode(half, CELL_BYTES, &data_row(side, blob, row), 0..side.get())
     };
-    let upper_rows: Vec<Vec<u8>> = (0..half).into_par_iter().map(extend_row).collect();
+    let upper_rows: Vec<Vec<u8>> = (0..shape.data_rows()).into_par_iter().map(extend_row).collect();
     let extend_column = |column| {
         let data = gather(&upper_rows[..layout.used_rows()], column);
-        code::encode(half, CELL_BYTES, &data, half..side.get())
+        code::encode(shape.data_rows(), CELL_BYTES, &data, shape.data_rows()..shape.height())
     };
     let lower_columns = (0..side.get()).into_par_iter().map(extend_column).collect();
-    Ok(Cells { side, upper_rows, lower_columns })
+    Ok(Cells { shape, upper_rows, lower_columns })
 }
 
 fn data_row(side: Side, blob: &[u8], row: usize) -> Vec<u8> {
@@ -63,21 +64,21 @@ fn gather(lines: &[Vec<u8>], index: usize) -> Vec<u8> {
 }
 
 impl Cells {
-    /// The size of the square.
-    pub fn side(&self) -> Side {
-        self.side
+    /// The size of the grid.
+    pub fn shape(&self) -> Shape {
+        self.shape
     }
 
     /// One cell.
     ///
     /// # Panics
-    /// If the position is outside the square.
+    /// If the position is outside the grid.
     pub fn cell(
         &self,
         Position { row: Row(row), column: Column(column) }: Position,
     ) -> &[u8; CELL_BYTES] {
         let (row, column) = (usize::from(row), usize::from(column));
-        match row.checked_sub(self.side.half()) {
+        match row.checked_sub(self.shape.data_rows()) {
             None => &self.upper_rows[row].as_chunks().0[column],
             Some(row) => &self.lower_columns[column].as_chunks().0[row],
         }
@@ -86,17 +87,17 @@ impl Cells {
     /// One cell, to change.
     ///
     /// # Panics
-    /// If the position is outside the square.
+    /// If the position is outside the grid.
     pub fn cell_mut(&mut self, Position { row, column }: Position) -> &mut [u8; CELL_BYTES] {
         let (row, column) = (usize::from(row.0), usize::from(column.0));
-        match row.checked_sub(self.side.half()) {
+        match row.checked_sub(self.shape.data_rows()) {
             None => &mut self.upper_rows[row].as_chunks_mut().0[column],
             Some(row) => &mut self.lower_columns[column].as_chunks_mut().0[row],
         }
     }
 
     fn line(&self, id: LineId) -> impl Iterator<Item = &Cell> {
-        (0..self.side.get() as u16).map(move |index| self.cell(id.position(index)))
+        (0..self.shape.cells(id.axis()) as u16).map(move |index| self.cell(id.position(index)))
     }
 
     /// Every cell's hash, column by column.
@@ -107,13 +108,13 @@ impl Cells {
             domain.hash_each(&cells, &mut leaves);
             leaves
         };
-        (0..self.side.get() as u16).into_par_iter().map(hash_column).collect()
+        (0..self.shape.side().get() as u16).into_par_iter().map(hash_column).collect()
     }
 }
 
 impl fmt::Debug for Cells {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.debug_struct("Cells").field("side", &self.side).finish_non_exhaustive()
+        f.debug_struct("Cells").field("shape", &self.shape).finish_non_exhaustive()
     }
 }
 
@@ -139,7 +140,7 @@ impl Grid {
         context: Context,
         blob: impl AsRef<[u8]> + Send + Sync + 'static,
     ) -> Result<Self> {
-        context.side.check_fits(blob.as_ref().len())?;
+        check_fits(blob.as_ref().len(), context.side.tallest_capacity_bytes())?;
         let manifest = Arc::new(committer::manifest(context, blob.as_ref()));
         Ok(Self { manifest, cells: OnceLock::new(), blob: Box::new(blob), row_cells: None })
     }
@@ -149,7 +150,7 @@ impl Grid {
         Self::new(context, length, None, cells)
     }
 
-    /// Commits to the rows of one square and the columns of another, as only a dishonest builder
+    /// Commits to the rows of one grid and the columns of another, as only a dishonest builder
     /// would. Fingerprints and [`Self::cell`] follow the columns.
     pub fn commit_axes(
         context: Context,
@@ -167,9 +168,9 @@ impl Grid {
         cells: Cells,
     ) -> Result<Self> {
         let side = context.side;
-        side.check_fits(length)?;
-        if let Some(other) = row_cells.iter().chain([&cells]).find(|cells| cells.side != side) {
-            return Err(Error::BadSide(other.side.get()));
+        check_fits(length, side.tallest_capacity_bytes())?;
+        if row_cells.iter().chain([&cells]).any(|cells| cells.shape != Shape::new(side, length)) {
+            return Err(Error::WrongShape);
         }
         let roots = line_roots(&context, row_cells.as_ref(), &cells);
         let used_rows = &cells.upper_rows[..side.used_rows(length)];
@@ -226,14 +227,18 @@ impl fmt::Debug for Grid {
     }
 }
 
-/// The rows' roots, then the columns'. A cell is hashed once for both of its trees.
+/// The rows' roots, then those of the columns' segments. A cell is hashed once for both of its trees.
 fn line_roots(context: &Context, row_cells: Option<&Cells>, cells: &Cells) -> Vec<Hash> {
     let domain = context.bind(Domain::CELL);
     let leaves = cells.leaves(domain);
     let row_leaves = row_cells.map(|cells| cells.leaves(domain));
     let row_leaves = row_leaves.as_ref().unwrap_or(&leaves);
-    let rows = (0..context.side.get()).into_par_iter().map(|row| {
+    let rows = (0..cells.shape.height()).into_par_iter().map(|row| {
         LineTree::new(&row_leaves.iter().map(|column| column[row]).collect::<Vec<_>>()).root()
     });
-    rows.chain(leaves.par_iter().map(|column| LineTree::new(column).root())).collect()
+    let levels = 0..cells.shape.segment_levels(Axis::Column);
+    rows.chain(
+        leaves.par_iter().flat_map_iter(|column| LineTree::ancestors(column, levels.clone())),
+    )
+    .collect()
 }

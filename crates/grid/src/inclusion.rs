@@ -11,7 +11,7 @@ use std::ops::Range;
 use crate::commitment::{Commitment, Context};
 use crate::error::{Error, Result, expect_length};
 use crate::fingerprint::Challenge;
-use crate::geometry::{CELL_BYTES, Column, LineId};
+use crate::geometry::{CELL_BYTES, Column, LineId, check_fits};
 use crate::hash::{Domain, Hash};
 use crate::layout::Layout;
 use crate::line::Line;
@@ -35,18 +35,18 @@ impl Inclusion {
     ///
     /// It fails if those columns are not the ones that the builder committed to.
     pub fn prove(manifest: &Manifest, bytes: Range<usize>, around: &[u8]) -> Result<Self> {
-        let (side, layout) = (manifest.context().side, manifest.layout());
+        let (height, layout) = (manifest.shape().height(), manifest.layout());
         let (whole, columns) = span(layout, &bytes)?;
         expect_length(around, whole.len())?;
         let mut siblings = Vec::new();
         for (column, used) in columns.clone().zip(around.chunks(layout.column_bytes())) {
             let mut data = used.to_vec();
-            data.resize(side.half_line_bytes(), 0);
+            data.resize(layout.column_bytes(), 0);
             let line = Line::from_data(manifest, LineId::Column(Column(column as u16)), &data)?;
             line.tree().append_siblings(0..layout.used_rows(), &mut siblings);
         }
         let (roots, fingerprints) = manifest.trees();
-        roots.append_siblings(side.get() + columns.start..side.get() + columns.end, &mut siblings);
+        roots.append_siblings(height + columns.start..height + columns.end, &mut siblings);
         fingerprints.append_siblings(columns, &mut siblings);
         let before = around[..bytes.start - whole.start].to_vec();
         Ok(Self { before, after: around[bytes.end - whole.start..].to_vec(), siblings })
@@ -61,8 +61,9 @@ impl Inclusion {
         bytes: &[u8],
     ) -> Result<()> {
         let side = context.side;
-        side.check_fits(commitment.length as usize)?;
+        check_fits(commitment.length as usize, side.tallest_capacity_bytes())?;
         let layout = Layout::new(side, commitment.length as usize);
+        let height = layout.shape().height();
         let end = offset.checked_add(bytes.len()).ok_or(Error::OutOfRange)?;
         let (whole, columns) = span(layout, &(offset..end))?;
         expect_length(&self.before, offset - whole.start)?;
@@ -75,19 +76,19 @@ impl Inclusion {
         let roots: Option<Vec<_>> = data
             .clone()
             .map(|used| {
-                LineTree::climb_from(cell.hash_chunks::<CELL_BYTES>(used), 0, side.get(), siblings)
+                LineTree::climb_from(cell.hash_chunks::<CELL_BYTES>(used), 0, height, siblings)
             })
             .collect();
-        let first_root = side.get() + columns.start;
-        let top =
-            roots.and_then(|it| LineTree::climb_from(it, first_root, 2 * side.get(), siblings));
+        let first_root = height + columns.start;
+        let top = roots
+            .and_then(|it| LineTree::climb_from(it, first_root, height + side.get(), siblings));
         if top.map(|top| lines_root(context, commitment.length, &top))
             != Some(commitment.lines_root)
         {
             return Err(Error::WrongRoot);
         }
 
-        let challenge = Challenge::new(side, &commitment.lines_root);
+        let challenge = Challenge::new(layout.shape(), &commitment.lines_root);
         let leaves = data.map(|used| fingerprint_leaf(&challenge.fingerprint(used))).collect();
         let root = LineTree::climb_from(leaves, columns.start, side.half(), siblings);
         if root != Some(commitment.fingerprints_root) || siblings.next().is_some() {

@@ -7,19 +7,26 @@
 use std::ops::Range;
 
 use crate::code;
-use crate::geometry::{CELL_BYTES, Column, Side};
+use crate::geometry::{CELL_BYTES, Column, Shape, Side};
 
 /// The placement of a blob of some length in a grid of some size.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Layout {
+    side: Side,
     length: usize,
     used_rows: usize,
 }
 
 impl Layout {
-    /// The layout of `length` bytes, or of as many of them as fit.
+    /// The layout of `length` bytes, or of as many of them as fit the tallest grid.
     pub fn new(side: Side, length: usize) -> Self {
-        Self { length: length.min(side.capacity_bytes()), used_rows: side.used_rows(length) }
+        let length = length.min(side.tallest_capacity_bytes());
+        Self { side, length, used_rows: side.used_rows(length) }
+    }
+
+    /// The size of the blob's grid.
+    pub fn shape(&self) -> Shape {
+        Shape::of_rows(self.side, self.used_rows)
     }
 
     /// The blob's length in bytes.

@@ -1,6 +1,7 @@
 //! The blob, its erasure codes, its commitment and its fingerprints. Pure functions.
 //!
-//! A blob fills the top left quarter of a square of [`Cells`] (see [`Layout`]), and a
+//! A blob fills the top left quarter of a grid of [`Cells`] (see [`Layout`]). That is a square, unless
+//! the blob is too long for one, and then it is taller (see [`Shape`]). A
 //! Reed-Solomon [`code`] extends every row and column to twice its length. Committing to the
 //! cells makes a [`Grid`], and its [`Manifest`]: the Merkle root of every [`Line`], and the
 //! fingerprints with which the holder of one column can tell that it belongs to the same blob as
@@ -23,7 +24,7 @@
 //! use larkspur_grid::{Column, Context, Grid, Line, LineId, Side, rebuild_blob};
 //!
 //! let side = Side::new(16)?;
-//! let context = Context { chain: [1; 32], slot: 7, randomness: [2; 32], side, bands: 1 };
+//! let context = Context::square([1; 32], 7, [2; 32], side);
 //! let blob = b"a rollup's batch ".repeat(1000);
 //! let grid = Grid::commit(context, &blob)?;
 //! let manifest = grid.manifest();
@@ -64,7 +65,9 @@ mod tree;
 
 pub use commitment::{Commitment, Context};
 pub use error::{Error, Result};
-pub use geometry::{Axis, CELL_BYTES, Column, LineId, Position, Row, Side};
+pub use geometry::{
+    Axis, BLOB_BYTES_MAX, CELL_BYTES, Column, DATA_ROWS_MAX, LineId, Position, Row, Shape, Side,
+};
 pub use grid::{Cells, Grid, extend};
 pub use hash::{Hash, ShortHash};
 pub use inclusion::Inclusion;
@@ -72,8 +75,8 @@ pub use layout::{Layout, parity_columns};
 pub use line::{Line, other_columns, rebuild_blob};
 pub use manifest::{Manifest, VerifiedCells};
 pub use pages::{
-    PAGE_SHARD_BYTES, Pages, check_page, page_count, pages_needed, proven_page_bytes, verify_page,
+    Pages, check_page, page_bytes, page_count, pages_needed, proven_page_bytes, verify_page,
 };
-pub use strand::{PIECE_BYTES_MAX, STRANDS_MAX, Strand, StrandLayout};
+pub use strand::{PIECE_BYTES_MAX, SQUARE_STRANDS_MAX, STRANDS_MAX, Strand, StrandLayout};
 pub use strand_encoder::StrandEncoder;
 pub use tree::ShortTree;

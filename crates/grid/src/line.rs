@@ -6,7 +6,7 @@ use std::sync::Arc;
 use crate::code;
 use crate::commitment::Commitment;
 use crate::error::{Error, Result, expect_length};
-use crate::geometry::{Axis, CELL_BYTES, LineId, Side};
+use crate::geometry::{Axis, CELL_BYTES, LineId, Shape};
 use crate::hash::Hash;
 use crate::line_body::{Body, is_zero};
 use crate::manifest::Manifest;
@@ -17,14 +17,14 @@ use crate::tree::LineTree;
 #[derive(Clone)]
 pub struct Line {
     id: LineId,
-    side: Side,
+    shape: Shape,
     body: Arc<Body>,
 }
 
 /// A root stands for all of its line's cells.
 impl PartialEq for Line {
     fn eq(&self, other: &Self) -> bool {
-        (self.id, self.side, self.root()) == (other.id, other.side, other.root())
+        (self.id, self.shape, self.root()) == (other.id, other.shape, other.root())
     }
 }
 
@@ -59,13 +59,12 @@ impl Line {
         id: LineId,
         first_half: &[u8],
     ) -> Result<Self> {
-        let side = manifest.context().side;
-        let root = manifest.root(id)?;
+        let (shape, root) = (manifest.shape(), manifest.root(id)?);
+        let (length, half_bytes) = (first_half.len(), shape.half_bytes(id.axis()));
         let used_bytes = match id {
-            LineId::Row(_) => side.half_line_bytes(),
+            LineId::Row(_) => half_bytes,
             LineId::Column(_) => manifest.layout().column_bytes(),
         };
-        let (length, half_bytes) = (first_half.len(), side.half_line_bytes());
         if id.axis() == Axis::Row || length > half_bytes || !length.is_multiple_of(CELL_BYTES) {
             expect_length(first_half, half_bytes)?;
         }
@@ -79,11 +78,11 @@ impl Line {
         if let Some(body) =
             memo::line::<Body>(key).filter(|body| is_tidy && body.prefix(used_bytes) == used)
         {
-            return Ok(Self { id, side, body });
+            return Ok(Self { id, shape, body });
         }
-        let body =
-            Body::of_data(side, manifest.cell_domain(), if is_tidy { used } else { first_half });
-        let line = Self { id, side, body: Arc::new(body) };
+        let data = if is_tidy { used } else { first_half };
+        let body = Body::of_data(shape.half(id.axis()), manifest.cell_domain(), data);
+        let line = Self { id, shape, body: Arc::new(body) };
         if line.root() != root {
             return Err(Error::WrongRoot);
         }
@@ -101,12 +100,20 @@ impl Line {
         cells: impl IntoIterator<Item = (u16, &'a [u8])>,
     ) -> Result<Self> {
         manifest.root(id)?;
-        Self::from_data(manifest, id, &decode_line(manifest.context().side, cells)?)
+        Self::from_data(manifest, id, &decode_line(manifest.shape().half(id.axis()), cells)?)
     }
 
     pub(crate) fn unchecked(manifest: &Manifest, id: LineId, cells: &[u8]) -> Self {
-        let side = manifest.context().side;
-        Self { id, side, body: Arc::new(Body::of_cells(side, manifest.cell_domain(), cells)) }
+        Self {
+            id,
+            shape: manifest.shape(),
+            body: Arc::new(Body::of_cells(manifest.cell_domain(), cells)),
+        }
+    }
+
+    /// The size of its grid.
+    pub fn shape(&self) -> Shape {
+        self.shape
     }
 
     /// Which line this is.
@@ -117,7 +124,7 @@ impl Line {
     /// One cell.
     ///
     /// # Panics
-    /// If `index` is not below the grid's side.
+    /// If `index` is beyond the line.
     pub fn cell(&self, index: u16) -> &[u8] {
         self.body.cell(index.into())
     }
@@ -125,7 +132,7 @@ impl Line {
     /// A copy of one cell. A nearly empty column works that out, where [`Self::cell`] makes all its parity.
     ///
     /// # Panics
-    /// If `index` is not below the grid's side.
+    /// If `index` is beyond the line.
     pub fn copy_cell(&self, index: u16) -> Vec<u8> {
         let (index, mut cell) = (usize::from(index), Vec::with_capacity(CELL_BYTES));
         self.body.append_cells(index..index + 1, &mut cell);
@@ -134,7 +141,7 @@ impl Line {
 
     /// The first half of the cells, which determines the rest.
     pub fn data(&self) -> &[u8] {
-        self.prefix(self.side.half_line_bytes())
+        self.prefix(self.shape.half_bytes(self.id.axis()))
     }
 
     /// The first so many `bytes` of the cells. A column has those of the blob's rows at no cost.
@@ -155,15 +162,17 @@ impl Line {
     }
 
     /// One cell or an aligned pair, then its path, for [`Manifest::verify`]. Empty unless
-    /// [`Side::is_provable`].
+    /// [`Shape::is_provable`].
     pub fn prove(&self, first: u16, count: u16) -> Vec<u8> {
-        if !self.side.is_provable(first, count) {
+        if !self.shape.is_provable(self.id.axis(), first, count) {
             return Vec::new();
         }
-        let mut proven = Vec::with_capacity(self.side.proven_cells_bytes(count));
+        let bytes = self.shape.proven_cells_bytes(self.id.axis(), count);
+        let mut proven = Vec::with_capacity(bytes);
         let (first, count) = (usize::from(first), usize::from(count));
         self.body.append_cells(first..first + count, &mut proven);
         self.body.append_path(first, count, &mut proven);
+        proven.truncate(bytes);
         proven
     }
 }
@@ -190,7 +199,7 @@ pub fn rebuild_blob<'a>(
     let mut blob = vec![0; side.half() * layout.column_bytes()];
     for row in 0..layout.used_rows() {
         let cells = columns.iter().map(|column| (column.id().index(), column.cell(row as u16)));
-        let data = decode_line(side, cells)?;
+        let data = decode_line(side.half(), cells)?;
         let targets = blob.chunks_exact_mut(layout.column_bytes());
         for (column, cell) in targets.zip(data.chunks_exact(CELL_BYTES)) {
             column[row * CELL_BYTES..][..CELL_BYTES].copy_from_slice(cell);
@@ -213,7 +222,7 @@ pub fn other_columns<'a>(
     for row in 0..manifest.layout().used_rows() as u16 {
         let cells = columns.iter().map(|column| (column.id().index(), column.cell(row)));
         let cells =
-            code::encode(side.half(), CELL_BYTES, &decode_line(side, cells)?, 0..side.get());
+            code::encode(side.half(), CELL_BYTES, &decode_line(side.half(), cells)?, 0..side.get());
         for (id, half) in &mut halves {
             half.extend_from_slice(&cells[usize::from(id.index()) * CELL_BYTES..][..CELL_BYTES]);
         }
@@ -225,12 +234,12 @@ pub fn other_columns<'a>(
 
 /// The first half of a line, from any half of its cells.
 fn decode_line<'a>(
-    side: Side,
+    half: usize,
     cells: impl IntoIterator<Item = (u16, &'a [u8])>,
 ) -> Result<Vec<u8>> {
     let cells: Vec<_> = cells.into_iter().map(|(index, cell)| (usize::from(index), cell)).collect();
-    if cells.iter().any(|&(index, _)| index >= side.get()) {
+    if cells.iter().any(|&(index, _)| index >= 2 * half) {
         return Err(Error::OutOfRange);
     }
-    code::decode(side.half(), CELL_BYTES, cells)
+    code::decode(half, CELL_BYTES, cells)
 }

@@ -40,7 +40,8 @@ thread_local! {
 
 /// A line's cells and their tree, which its copies share.
 pub(crate) struct Body {
-    side: Side,
+    /// The number of cells in its first half.
+    half: usize,
     domain: Domain,
     /// The cells after which its first half is zero.
     data: Vec<u8>,
@@ -58,15 +59,15 @@ pub(crate) fn is_zero(bytes: &[u8]) -> bool {
 }
 
 impl Body {
-    fn new(side: Side, domain: Domain, data: Vec<u8>) -> Self {
+    fn new(half: usize, domain: Domain, data: Vec<u8>) -> Self {
         let (padded, parity, tree, top, worked_out_cells) = Default::default();
-        Self { side, domain, data, padded, parity, tree, top, worked_out_cells }
+        Self { half, domain, data, padded, parity, tree, top, worked_out_cells }
     }
 
     /// The line whose first half is the whole cells of `data`, and then zeros.
-    pub fn of_data(side: Side, domain: Domain, data: &[u8]) -> Self {
-        let body = Self::new(side, domain, data.to_vec());
-        if data.len() * SHORT_PARTS > side.half_line_bytes() {
+    pub fn of_data(half: usize, domain: Domain, data: &[u8]) -> Self {
+        let body = Self::new(half, domain, data.to_vec());
+        if data.len() * SHORT_PARTS > half * CELL_BYTES || !half.is_power_of_two() {
             return body;
         }
         let of_runs = |leaves: Vec<_>| {
@@ -76,10 +77,10 @@ impl Body {
         // The last of these runs is all zeros, unless it ends the first half.
         let data = if is_zero(data) { &[] } else { data };
         let cells = (data.len() / CELL_BYTES).next_multiple_of(RUN_CELLS) + RUN_CELLS;
-        let mut roots = run_roots(&padded(data, cells.min(side.half()) * CELL_BYTES));
+        let mut roots = run_roots(&padded(data, cells.min(half) * CELL_BYTES));
         let last = roots[roots.len() - 1];
-        roots.resize(side.get() / RUN_CELLS, last);
-        let lower = &mut roots[side.half() / RUN_CELLS..];
+        roots.resize(2 * half / RUN_CELLS, last);
+        let lower = &mut roots[half / RUN_CELLS..];
         if data.len() > SUMMED_CELLS_MAX * CELL_BYTES {
             lower.copy_from_slice(&body.with_parity(run_roots));
         } else if !data.is_empty() {
@@ -89,9 +90,12 @@ impl Body {
     }
 
     /// The line with just these `cells`, whether or not they are a codeword.
-    pub fn of_cells(side: Side, domain: Domain, cells: &[u8]) -> Self {
-        let (data, parity) = cells.split_at(side.half_line_bytes());
-        Self { parity: parity.to_vec().into(), ..Self::new(side, domain, data.to_vec()) }
+    pub fn of_cells(domain: Domain, cells: &[u8]) -> Self {
+        let (data, parity) = cells.split_at(cells.len() / 2);
+        Self {
+            parity: parity.to_vec().into(),
+            ..Self::new(data.len() / CELL_BYTES, domain, data.to_vec())
+        }
     }
 
     /// Lets `look` see the second half, without keeping that.
@@ -100,7 +104,7 @@ impl Body {
             return look(parity);
         }
         SCRATCH.with_borrow_mut(|cells| {
-            cells.reset(self.side.half(), CELL_BYTES);
+            cells.reset(self.half, CELL_BYTES);
             self.data.chunks(CELL_BYTES).for_each(|cell| cells.push(cell));
             cells.extend();
             look(cells.bytes())
@@ -109,7 +113,7 @@ impl Body {
 
     /// The leaves of the second half, whose cells are summed from the data while they are in the first cache.
     fn summed_parity_leaves(&self) -> Vec<Hash> {
-        let (half, mut cells) = (self.side.half(), Vec::new());
+        let (half, mut cells) = (self.half, Vec::new());
         let step = half.min(HASHED_TOGETHER);
         let mut leaves = Vec::with_capacity(half);
         for first in (half..2 * half).step_by(step) {
@@ -133,7 +137,7 @@ impl Body {
     pub fn tree(&self) -> &LineTree {
         self.tree.get_or_init(|| {
             let mut leaves = self.domain.hash_chunks::<CELL_BYTES>(&self.data);
-            leaves.resize(self.side.half(), self.domain.hash(ZERO_CELL));
+            leaves.resize(self.half, self.domain.hash(ZERO_CELL));
             leaves.extend(self.with_parity(|cells| self.domain.hash_chunks::<CELL_BYTES>(cells)));
             LineTree::new(&leaves)
         })
@@ -141,12 +145,12 @@ impl Body {
 
     /// The first so many `bytes` of the first half.
     pub fn prefix(&self, bytes: usize) -> &[u8] {
-        let half = || self.padded.get_or_init(|| padded(&self.data, self.side.half_line_bytes()));
+        let half = || self.padded.get_or_init(|| padded(&self.data, self.half * CELL_BYTES));
         self.data.get(..bytes).unwrap_or_else(|| &half()[..bytes])
     }
 
     pub fn cell(&self, index: usize) -> &[u8] {
-        let Some(index) = index.checked_sub(self.side.half()) else {
+        let Some(index) = index.checked_sub(self.half) else {
             return self.data.chunks(CELL_BYTES).nth(index).unwrap_or(ZERO_CELL);
         };
         &self.parity.get_or_init(|| self.with_parity(<[u8]>::to_vec))[index * CELL_BYTES..]
@@ -163,7 +167,7 @@ impl Body {
 
     /// Appends these `cells`, which are all in one half.
     pub fn append_cells(&self, cells: Range<usize>, output: &mut Vec<u8>) {
-        let half = self.side.half();
+        let half = self.half;
         if cells.start >= half && self.may_work_out(cells.len()).is_some() {
             return code::append_sparse_parity(half, CELL_BYTES, &self.data, cells, output);
         }
@@ -197,7 +201,7 @@ mod tests {
     #[test]
     fn a_column_means_the_same_with_or_without_its_last_zeros() {
         let side = Side::new(64).unwrap();
-        let context = Context { chain: [1; 32], slot: 7, randomness: [2; 32], side, bands: 1 };
+        let context = Context::square([1; 32], 7, [2; 32], side);
         let mut blob = vec![0; 3 * side.half_line_bytes()];
         blob[0] = 1;
         let (grid, id) = (Grid::commit(context, &blob).unwrap(), LineId::Column(Column(0)));
@@ -225,11 +229,11 @@ mod tests {
             let side = Side::new(side).unwrap();
             let all = code::encode(side.half(), CELL_BYTES, &data, 0..side.get());
             let tree = LineTree::new(&Domain::CELL.hash_chunks::<CELL_BYTES>(&all));
-            let popular = Body::of_data(side, Domain::CELL, &data);
+            let popular = Body::of_data(side.half(), Domain::CELL, &data);
             for (first, count) in (0..side.get()).zip([2, 1, 1, 1].into_iter().cycle()) {
                 let mut expected = all[first * CELL_BYTES..][..count * CELL_BYTES].to_vec();
                 tree.append_path(first, count, &mut expected);
-                let fresh = Body::of_data(side, Domain::CELL, &data);
+                let fresh = Body::of_data(side.half(), Domain::CELL, &data);
                 assert_eq!((fresh.root(), fresh.prefix(data.len())), (tree.root(), &data[..]));
                 for body in [&fresh, &popular] {
                     let mut proven = Vec::new();
@@ -255,7 +259,7 @@ mod tests {
         let data = Vec::from_iter((0..bytes).map(|at| (at % 251) as u8));
         let all = code::encode(side.half(), CELL_BYTES, &data, 0..side.get());
         let tree = LineTree::new(&Domain::CELL.hash_chunks::<CELL_BYTES>(&all));
-        let [sparse, kept] = [(); 2].map(|()| Body::of_data(side, Domain::CELL, &data));
+        let [sparse, kept] = [(); 2].map(|()| Body::of_data(side.half(), Domain::CELL, &data));
         assert_eq!((kept.root(), kept.prefix(bytes)), (tree.root(), &data[..]));
         for (index, cell) in all.chunks(CELL_BYTES).enumerate() {
             let (mut expected, mut proven) = (cell.to_vec(), Vec::new());

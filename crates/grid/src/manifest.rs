@@ -1,7 +1,8 @@
 //! The manifest: every line's root and the data columns' fingerprints.
 //!
-//! Each node holds all of it (54 KB at the full size), so a cell's proof need only reach its
-//! line's root. A manifest exists only once it has been checked against its commitment.
+//! Each node holds all of it (54 KB for 32 MiB, and 808 KB for 1 GiB), so a cell's proof need only reach its
+//! line's root. A tall column is there as the roots of its segments of 1,024 cells, so no proof is
+//! longer than in the widest square. A manifest exists only once it has been checked against its commitment.
 
 use std::cell::RefCell;
 use std::fmt;
@@ -10,11 +11,11 @@ use crate::code;
 use crate::commitment::{Commitment, Context, manifest_bytes, roots_bytes};
 use crate::error::{Error, Result, expect_length};
 use crate::fingerprint::{self, Challenge, Fingerprint, fingerprint_bytes};
-use crate::geometry::{CELL_BYTES, Column, LineId, Side};
+use crate::geometry::{Axis, CELL_BYTES, Column, LineId, SEGMENT_CELLS, Shape, check_fits};
 use crate::hash::{Domain, Hash};
 use crate::layout::Layout;
 use crate::memo;
-use crate::pages::{PAGE_SHARD_BYTES, Pages, pages_needed};
+use crate::pages::{Pages, page_bytes, pages_needed};
 use crate::tree::LineTree;
 
 /// What the columns of the grid with these `roots` of its lines and its fingerprints are checked against.
@@ -35,25 +36,26 @@ pub struct Manifest {
     context: Context,
     commitment: Commitment,
     cell_domain: Domain,
-    /// The rows' roots, the columns' roots, then the fingerprints.
+    /// The rows' roots, those of the columns' segments, then the fingerprints.
     bytes: Vec<u8>,
 }
 
 impl Manifest {
     /// The size of [`Self::as_bytes`].
-    pub const fn byte_length(side: Side) -> usize {
-        manifest_bytes(side)
+    pub const fn byte_length(shape: Shape) -> usize {
+        manifest_bytes(shape)
     }
 
-    /// Commits to the rows' and then the columns' roots, and to fingerprints taken after that.
+    /// Commits to the roots of the rows and then of the columns' segments, and to fingerprints taken after that.
     pub(crate) fn commit(
         context: Context,
         length: u32,
         roots: &[Hash],
         take_fingerprints: impl FnOnce(&Challenge) -> Vec<Fingerprint>,
     ) -> Self {
-        let lines_root = lines_root(&context, length, &LineTree::new(roots).root());
-        let fingerprints = take_fingerprints(&Challenge::new(context.side, &lines_root));
+        let shape = Shape::new(context.side, length as usize);
+        let lines_root = lines_root(&context, length, &lines_tree(shape, roots).root());
+        let fingerprints = take_fingerprints(&Challenge::new(shape, &lines_root));
         Self::with_commitment(
             context,
             length,
@@ -63,12 +65,13 @@ impl Manifest {
 
     /// Works out the commitment that `bytes` have.
     fn with_commitment(context: Context, length: u32, bytes: Vec<u8>) -> Self {
-        let (roots, fingerprints) = trees(context.side, &bytes);
+        let shape = Shape::new(context.side, length as usize);
+        let (roots, fingerprints) = trees(shape, &bytes);
         let commitment = Commitment {
             length,
             lines_root: lines_root(&context, length, &roots.root()),
             fingerprints_root: fingerprints.root(),
-            pages_root: Pages::cut(&context, &bytes).root(),
+            pages_root: Pages::cut(&context, shape, &bytes).root(),
         };
         Self { context, commitment, cell_domain: context.bind(Domain::CELL), bytes }
     }
@@ -78,8 +81,8 @@ impl Manifest {
     /// That includes the pages' root, so all who accept a manifest can serve all of its pages, and
     /// badly coded pages are refused whichever of them a node happens to get.
     pub fn from_bytes(context: Context, commitment: Commitment, bytes: &[u8]) -> Result<Self> {
-        context.side.check_fits(commitment.length as usize)?;
-        expect_length(bytes, Self::byte_length(context.side))?;
+        check_fits(commitment.length as usize, context.side.tallest_capacity_bytes())?;
+        expect_length(bytes, Self::byte_length(commitment.shape(context.side)))?;
         let Commitment { length, lines_root, fingerprints_root, pages_root } = &commitment;
         let (cell_domain, size) = (context.bind(Domain::CELL), length.to_le_bytes());
         let inputs: [&[u8]; _] = [
@@ -109,14 +112,16 @@ impl Manifest {
         commitment: Commitment,
         pages: impl IntoIterator<Item = (u16, &'a [u8])>,
     ) -> Result<Self> {
+        check_fits(commitment.length as usize, context.capacity)?;
+        let shape = commitment.shape(context.side);
         let shards = pages.into_iter().map(|(index, proven)| {
-            (usize::from(index), proven.get(..PAGE_SHARD_BYTES).unwrap_or(proven))
+            (usize::from(index), proven.get(..page_bytes(shape)).unwrap_or(proven))
         });
-        let padded = code::decode(pages_needed(context.side), PAGE_SHARD_BYTES, shards)?;
-        Self::from_bytes(context, commitment, &padded[..Self::byte_length(context.side)])
+        let padded = code::decode(pages_needed(shape), page_bytes(shape), shards)?;
+        Self::from_bytes(context, commitment, &padded[..Self::byte_length(shape)])
     }
 
-    /// The encoding: the rows' roots, the columns' roots, then the fingerprints.
+    /// The encoding: the rows' roots, those of the columns' segments, then the fingerprints.
     pub fn as_bytes(&self) -> &[u8] {
         &self.bytes
     }
@@ -131,6 +136,11 @@ impl Manifest {
         &self.commitment
     }
 
+    /// The size of the grid.
+    pub fn shape(&self) -> Shape {
+        self.commitment.shape(self.context.side)
+    }
+
     /// Where the blob's bytes are.
     pub fn layout(&self) -> Layout {
         Layout::new(self.context.side, self.commitment.length as usize)
@@ -138,13 +148,20 @@ impl Manifest {
 
     /// The root of a line, if the grid has that line.
     pub fn root(&self, line: LineId) -> Result<Hash> {
-        let side = self.context.side;
-        let (rows, columns) = self.bytes[..roots_bytes(side)].as_chunks().0.split_at(side.get());
+        let segments = self.segments(line)?;
+        Ok(line_root(self.shape(), line.axis(), segments))
+    }
+
+    /// The roots of a line's segments, if the grid has that line.
+    fn segments(&self, line: LineId) -> Result<&[Hash]> {
+        let shape = self.shape();
+        let (rows, columns) =
+            self.bytes[..roots_bytes(shape)].as_chunks().0.split_at(shape.height());
         let roots = match line {
             LineId::Row(_) => rows,
             LineId::Column(_) => columns,
         };
-        roots.get(usize::from(line.index())).copied().ok_or(Error::OutOfRange)
+        roots.chunks(shape.segments(line.axis())).nth(line.index().into()).ok_or(Error::OutOfRange)
     }
 
     /// Checks what [`Line::prove`](crate::Line::prove) made: one cell, or a pair that starts at an
@@ -156,12 +173,13 @@ impl Manifest {
         count: u16,
         proven: &'a [u8],
     ) -> Result<VerifiedCells<'a>> {
-        let root = self.root(line)?;
-        if !self.context.side.is_provable(first, count) {
+        let segments = self.segments(line)?;
+        if !self.shape().is_provable(line.axis(), first, count) {
             return Err(Error::OutOfRange);
         }
-        expect_length(proven, self.context.side.proven_cells_bytes(count))?;
+        expect_length(proven, self.shape().proven_cells_bytes(line.axis(), count))?;
         let (bytes, path) = proven.split_at(usize::from(count) * CELL_BYTES);
+        let root = segments[usize::from(first) / SEGMENT_CELLS];
         let leads_to_root = || {
             let node = match self.cell_domain.hash_chunks::<CELL_BYTES>(bytes).as_slice() {
                 [left, right] => LineTree::parent(left, right),
@@ -179,7 +197,7 @@ impl Manifest {
 
     /// The tree over all lines' roots, and the tree over the fingerprints.
     pub(crate) fn trees(&self) -> (LineTree, LineTree) {
-        trees(self.context.side, &self.bytes)
+        trees(self.shape(), &self.bytes)
     }
 
     pub(crate) fn cell_domain(&self) -> Domain {
@@ -189,15 +207,15 @@ impl Manifest {
     /// Checks that `column` has the fingerprint that the manifest implies for it. `used_cells` are
     /// its cells in the rows that the blob uses.
     pub(crate) fn check_fingerprint(&self, column: Column, used_cells: &[u8]) -> Result<()> {
-        let (side, Commitment { lines_root, fingerprints_root, .. }) =
-            (self.context.side, self.commitment);
+        let (shape, Commitment { lines_root, fingerprints_root, .. }) =
+            (self.shape(), self.commitment);
         let roots = [lines_root, fingerprints_root];
         LATEST_CHECK.with_borrow_mut(|latest| {
             latest.take_if(|check| check.roots != roots);
             let check = latest.get_or_insert_with(|| FingerprintCheck {
                 roots,
-                challenge: Challenge::new(side, &lines_root),
-                expected: fingerprint::expected(side, &self.bytes[roots_bytes(side)..]),
+                challenge: Challenge::new(shape, &lines_root),
+                expected: fingerprint::expected(shape.side(), &self.bytes[roots_bytes(shape)..]),
             });
             let passes =
                 check.challenge.fingerprint(used_cells) == check.expected[usize::from(column.0)];
@@ -209,7 +227,7 @@ impl Manifest {
 impl Pages {
     /// Codes a manifest into its pages.
     pub fn new(manifest: &Manifest) -> Self {
-        Self::cut(manifest.context(), manifest.as_bytes())
+        Self::cut(manifest.context(), manifest.shape(), manifest.as_bytes())
     }
 }
 
@@ -224,11 +242,25 @@ impl fmt::Debug for Manifest {
 
 /// The Merkle trees over the roots and over the fingerprints in a manifest's `bytes`. A node has
 /// the whole manifest, so only an [`Inclusion`](crate::Inclusion) needs paths in these.
-fn trees(side: Side, bytes: &[u8]) -> (LineTree, LineTree) {
-    let (roots, fingerprints) = bytes.split_at(roots_bytes(side));
+fn trees(shape: Shape, bytes: &[u8]) -> (LineTree, LineTree) {
+    let (roots, fingerprints) = bytes.split_at(roots_bytes(shape));
     let leaves: Vec<_> =
-        fingerprints.chunks_exact(fingerprint_bytes(side)).map(fingerprint_leaf).collect();
-    (LineTree::new(roots.as_chunks().0), LineTree::new(&leaves))
+        fingerprints.chunks_exact(fingerprint_bytes(shape.side())).map(fingerprint_leaf).collect();
+    (lines_tree(shape, roots.as_chunks().0), LineTree::new(&leaves))
+}
+
+/// The tree over the roots of all rows and then of all columns, from the `roots` that a manifest has.
+fn lines_tree(shape: Shape, roots: &[Hash]) -> LineTree {
+    let (rows, segments) = roots.split_at(shape.height());
+    let columns = segments.chunks(shape.segments(Axis::Column));
+    let columns = columns.map(|segments| line_root(shape, Axis::Column, segments));
+    LineTree::new(&Vec::from_iter(rows.iter().copied().chain(columns)))
+}
+
+/// The root of a line along `axis`, from those of its `segments`.
+fn line_root(shape: Shape, axis: Axis, segments: &[Hash]) -> Hash {
+    let levels = shape.segment_levels(axis)..shape.cells(axis).next_power_of_two().ilog2();
+    LineTree::ancestors(segments, levels)[0]
 }
 
 pub(crate) fn fingerprint_leaf(fingerprint: &[u8]) -> Hash {

@@ -6,44 +6,53 @@
 use crate::code;
 use crate::commitment::{Commitment, Context, manifest_bytes};
 use crate::error::{Error, Result, expect_length};
-use crate::geometry::Side;
+use crate::geometry::{Shape, check_fits};
 use crate::hash::{Domain, ShortHash, shorten};
 use crate::memo;
 use crate::tree::ShortTree;
 
+const SQUARE_PAGE_BYTES: usize = 1024;
+/// A tall grid has more pages, whose paths need the room.
+const TALL_PAGE_BYTES: usize = 960;
+
 /// The size of a page without its path.
-pub const PAGE_SHARD_BYTES: usize = 1024;
+pub const fn page_bytes(shape: Shape) -> usize {
+    if shape.is_square() { SQUARE_PAGE_BYTES } else { TALL_PAGE_BYTES }
+}
 
 /// The number of different pages that rebuild a manifest.
-pub fn pages_needed(side: Side) -> usize {
-    manifest_bytes(side).div_ceil(PAGE_SHARD_BYTES)
+pub fn pages_needed(shape: Shape) -> usize {
+    manifest_bytes(shape).div_ceil(page_bytes(shape))
 }
 
 /// The number of pages: a power of two, and enough when only a third reach honest nodes.
-pub fn page_count(side: Side) -> usize {
-    (pages_needed(side) * 9).div_ceil(2).next_power_of_two().max(64)
+pub fn page_count(shape: Shape) -> usize {
+    (pages_needed(shape) * 9).div_ceil(2).next_power_of_two().max(64)
 }
 
 /// The size of a page with its path.
-pub fn proven_page_bytes(side: Side) -> usize {
-    PAGE_SHARD_BYTES + ShortTree::path_bytes(page_count(side))
+pub fn proven_page_bytes(shape: Shape) -> usize {
+    page_bytes(shape) + ShortTree::path_bytes(page_count(shape))
 }
 
 /// All the pages of a manifest, with their tree.
 #[derive(Clone, Debug)]
 pub struct Pages {
+    page_bytes: usize,
     shards: Vec<u8>,
     tree: ShortTree,
 }
 
 impl Pages {
-    pub(crate) fn cut(context: &Context, manifest: &[u8]) -> Self {
-        let side = context.side;
-        let shards =
-            code::encode(pages_needed(side), PAGE_SHARD_BYTES, manifest, 0..page_count(side));
-        let hashes = context.bind(Domain::PAGE).hash_chunks::<PAGE_SHARD_BYTES>(&shards);
+    pub(crate) fn cut(context: &Context, shape: Shape, manifest: &[u8]) -> Self {
+        let (page_bytes, domain) = (page_bytes(shape), context.bind(Domain::PAGE));
+        let shards = code::encode(pages_needed(shape), page_bytes, manifest, 0..page_count(shape));
+        let hashes = match page_bytes {
+            SQUARE_PAGE_BYTES => domain.hash_chunks::<SQUARE_PAGE_BYTES>(&shards),
+            _ => domain.hash_chunks::<TALL_PAGE_BYTES>(&shards),
+        };
         let leaves: Vec<ShortHash> = hashes.into_iter().map(shorten).collect();
-        Self { shards, tree: ShortTree::new(&leaves) }
+        Self { page_bytes, shards, tree: ShortTree::new(&leaves) }
     }
 
     pub(crate) fn root(&self) -> ShortHash {
@@ -53,7 +62,7 @@ impl Pages {
     /// A page's shard, then its path. Empty if there is no such page.
     pub fn page(&self, index: u16) -> Vec<u8> {
         let index = usize::from(index);
-        let shard = self.shards.chunks_exact(PAGE_SHARD_BYTES).nth(index);
+        let shard = self.shards.chunks_exact(self.page_bytes).nth(index);
         shard.map_or_else(Vec::new, |shard| self.tree.prove(index, shard))
     }
 }
@@ -70,14 +79,15 @@ pub fn check_page(
     index: u16,
     proven: &[u8],
 ) -> Result<()> {
-    let index = usize::from(index);
-    if index >= page_count(context.side) {
+    check_fits(commitment.length as usize, context.capacity)?;
+    let (index, shape) = (usize::from(index), commitment.shape(context.side));
+    if index >= page_count(shape) {
         return Err(Error::OutOfRange);
     }
-    expect_length(proven, proven_page_bytes(context.side))?;
-    let (shard, path) = proven.split_at(PAGE_SHARD_BYTES);
+    expect_length(proven, proven_page_bytes(shape))?;
+    let (shard, path) = proven.split_at(page_bytes(shape));
     let domain = context.bind(Domain::PAGE);
     let climb = || ShortTree::climb(shorten(domain.hash(shard)), index, path);
-    let root = memo::recall(&[b"page", domain.key(), &index.to_le_bytes(), proven], climb);
+    let root = memo::recall(&[b"page", domain.key(), &index.to_le_bytes(), shard, path], climb);
     (root == commitment.pages_root).then_some(()).ok_or(Error::WrongRoot)
 }

@@ -21,7 +21,7 @@ use std::fmt;
 use crate::code;
 use crate::commitment::Context;
 use crate::error::{Error, Result};
-use crate::geometry::{CELL_BYTES, Side};
+use crate::geometry::{CELL_BYTES, Shape, Side};
 use crate::hash::{Domain, Hash, ShortHash, shorten};
 use crate::memo;
 use crate::tree::ShortTree;
@@ -29,8 +29,15 @@ use crate::tree::ShortTree;
 /// The largest piece, which with its proof still fits a packet.
 pub const PIECE_BYTES_MAX: usize = 1024;
 
-/// The most strands that a blob has: four times what the longest needs. A bit for each fits one datagram.
-pub const STRANDS_MAX: usize = 8192;
+/// The most strands that the blob of a square grid has: four times what the longest needs. A bit for each
+/// fits one datagram.
+pub const SQUARE_STRANDS_MAX: usize = 8192;
+
+/// The most strands that rebuild a blob.
+const STRANDS_NEEDED_MAX: usize = 16_384;
+
+/// The most strands that any blob has. The field has points for so many, however many are needed.
+pub const STRANDS_MAX: usize = 65_536 - STRANDS_NEEDED_MAX / 2;
 
 /// A piece is hashed in parts of this size, side by side, and then the parts' hashes together.
 /// That takes four steps of the hash function for the largest piece, in place of sixteen.
@@ -44,6 +51,7 @@ pub struct StrandLayout {
     used_rows: usize,
     lane_width: usize,
     split: usize,
+    version: u8,
     /// The hash key for the parts of a piece. It depends on the slot's randomness.
     ///
     /// With a fixed key, somebody could search at leisure for two pieces with the same short hash,
@@ -53,7 +61,8 @@ pub struct StrandLayout {
 
 impl StrandLayout {
     /// A lane has `lane_width` columns, and a cell is cut into `split` shards. Each is 1, 2 or 4,
-    /// or for a lane 8, and a piece must not exceed [`PIECE_BYTES_MAX`].
+    /// or for a lane 8, and a piece must not exceed [`PIECE_BYTES_MAX`]. The rows must be within the
+    /// context's capacity.
     pub fn new(
         context: &Context,
         used_rows: usize,
@@ -61,16 +70,28 @@ impl StrandLayout {
         split: usize,
     ) -> Result<Self> {
         let (side, part_domain) = (context.side, context.bind(Domain::PIECE_PART));
-        let layout = Self { side, used_rows, lane_width, split, part_domain };
-        let is_valid = (1..=side.half()).contains(&used_rows)
+        let layout =
+            Self { side, used_rows, lane_width, split, version: context.version, part_domain };
+        let is_valid = (1..=side.used_rows(context.capacity)).contains(&used_rows)
             && matches!((lane_width, split), (1 | 2 | 4 | 8, 1 | 2 | 4))
-            && layout.piece_bytes() <= PIECE_BYTES_MAX;
+            && layout.piece_bytes() <= PIECE_BYTES_MAX
+            && layout.needed() <= STRANDS_NEEDED_MAX;
         is_valid.then_some(layout).ok_or(Error::BadStrandLayout { used_rows, lane_width, split })
     }
 
     /// The size of the grid.
+    pub fn shape(&self) -> Shape {
+        Shape::of_rows(self.side, self.used_rows)
+    }
+
+    /// The number of columns.
     pub fn side(&self) -> Side {
         self.side
+    }
+
+    /// The version of the protocol that its slot has.
+    pub fn version(&self) -> u8 {
+        self.version
     }
 
     /// The number of rows that hold the blob.
@@ -88,9 +109,11 @@ impl StrandLayout {
         self.used_rows * self.split
     }
 
-    /// The number of strands: a power of two, and at least eight times what is needed, up to [`STRANDS_MAX`].
+    /// The number of strands, which is a multiple of 256. It is at least eight times what is needed up to
+    /// [`SQUARE_STRANDS_MAX`], and then at least four times up to [`STRANDS_MAX`].
     pub fn strand_count(&self) -> usize {
-        (8 * self.needed().next_power_of_two()).clamp(256, STRANDS_MAX)
+        let coset = self.needed().next_power_of_two();
+        (8 * coset).clamp(256, SQUARE_STRANDS_MAX).max(4 * coset).min(STRANDS_MAX)
     }
 
     /// The number of lanes, and so of pieces in a strand.

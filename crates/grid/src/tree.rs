@@ -1,10 +1,12 @@
-//! Merkle trees over a power of two of leaves, with hashes of `N` bytes.
+//! Merkle trees with hashes of `N` bytes. Leaves of zeros pad each to a power of two.
 //!
 //! A parent is the hash of its two children, padded to one 64-byte block. A path lists siblings
 //! from the bottom up. Its length must be fixed by the verifier, and then it binds the leaf's
 //! index.
 
+use std::borrow::Cow;
 use std::ops::Range;
+use std::sync::LazyLock;
 
 use crate::hash::{Domain, Hash, ShortHash, shorten};
 
@@ -19,10 +21,10 @@ impl<const N: usize> Tree<N> {
         if N == size_of::<Hash>() { Domain::LINE_NODE } else { Domain::SHORT_NODE };
 
     pub fn new(leaves: &[[u8; N]]) -> Self {
-        assert!(leaves.len().is_power_of_two(), "a tree needs a power of two of leaves");
-        let mut nodes = vec![[0; N]; leaves.len()];
-        nodes.extend_from_slice(leaves);
-        for width in (0..leaves.len().ilog2()).rev().map(|level| 1 << level) {
+        let padded = leaves.len().next_power_of_two();
+        let mut nodes = vec![[0; N]; 2 * padded];
+        nodes[padded..][..leaves.len()].copy_from_slice(leaves);
+        for width in (0..padded.ilog2()).rev().map(|level| 1 << level) {
             let children = nodes[2 * width..4 * width].as_chunks().0;
             let blocks: Vec<_> = children.iter().map(|[a, b]| Self::block(a, b)).collect();
             let parents = Self::DOMAIN.hash_chunks::<64>(blocks.as_flattened());
@@ -77,7 +79,7 @@ impl<const N: usize> Tree<N> {
         siblings: &mut std::slice::Iter<[u8; N]>,
     ) -> Option<[u8; N]> {
         assert!(!nodes.is_empty() && first + nodes.len() <= width);
-        for _ in 0..width.ilog2() {
+        for _ in 0..width.next_power_of_two().ilog2() {
             if first % 2 == 1 {
                 nodes.insert(0, *siblings.next()?);
             }
@@ -109,9 +111,22 @@ impl LineTree {
         Self::DOMAIN.hash_chunks::<64>(nodes.as_flattened())
     }
 
-    /// The root of the tree over two or more `leaves`, without its other nodes.
-    pub fn root_of(leaves: &[Hash]) -> Hash {
-        (1..leaves.len().ilog2()).fold(Self::parents(leaves), |nodes, _| Self::parents(&nodes))[0]
+    /// The nodes of the highest of these `levels`, given those of the lowest. Leaves are at level 0. Nodes
+    /// with only padding under them are left out.
+    pub fn ancestors(nodes: &[Hash], levels: Range<u32>) -> Vec<Hash> {
+        /// For each level, the node that has only padding under it.
+        static PADDING: LazyLock<Vec<Hash>> = LazyLock::new(|| {
+            let above = |node: &Hash| Some(LineTree::parent(node, node));
+            std::iter::successors(Some(Hash::default()), above).take(16).collect()
+        });
+        let parents = |nodes: Cow<[Hash]>, level| {
+            let mut parents = Self::parents(&nodes);
+            if let (_, [last]) = nodes.as_chunks::<2>() {
+                parents.push(Self::parent(last, &PADDING[level as usize]));
+            }
+            Cow::Owned(parents)
+        };
+        levels.fold(Cow::Borrowed(nodes), parents).into_owned()
     }
 }
 
@@ -121,9 +136,6 @@ pub struct ShortTree(Tree<{ size_of::<ShortHash>() }>);
 
 impl ShortTree {
     /// The tree over these leaves.
-    ///
-    /// # Panics
-    /// If their number is not a power of two.
     pub fn new(leaves: &[ShortHash]) -> Self {
         Self(Tree::new(leaves))
     }
@@ -149,7 +161,7 @@ impl ShortTree {
         Tree::climb(leaf, index, path)
     }
 
-    /// The size of a path in a tree of this many leaves.
+    /// The size of a path in a tree of this power of two of leaves.
     pub const fn path_bytes(leaves: usize) -> usize {
         leaves.ilog2() as usize * size_of::<ShortHash>()
     }

@@ -12,8 +12,7 @@ use larkspur_grid::{
 use larkspur_wire::{Keys, SecretKey, lane_width, strands_per_row};
 
 const SIDE: Side = Side::FULL;
-const CONTEXT: Context =
-    Context { chain: [1; 32], slot: 7, randomness: [2; 32], side: SIDE, bands: 128 };
+const CONTEXT: Context = Context { bands: 128, ..Context::square([1; 32], 7, [2; 32], SIDE) };
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     let mut blob = vec![0; SIDE.capacity_bytes()];

@@ -37,7 +37,7 @@ pub struct AcceptedHeader {
 impl AcceptedHeader {
     /// The context of a header whose validator set is not at hand. No hash depends on the bands.
     pub fn context(chain: Hash, slot: u64, randomness: Hash, side: Side) -> Context {
-        Context { chain, slot, randomness, side, bands: 1 }
+        Context::square(chain, slot, randomness, side)
     }
 }
 

@@ -57,7 +57,7 @@ impl Reads {
         };
         self.lists.update(|snapshot| (snapshot.peers, snapshot.peer_lists) = (first, lists));
         let read = async move {
-            let (header, all) = (decision.header()?, 0..desk.network.side.capacity_bytes());
+            let (header, all) = (decision.header()?, 0..desk.network.capacity());
             let read = custodians.read(ReadClass::Put, &decision, all).await;
             let blob = read.inspect_err(
                 |error| tracing::warn!(slot, %error, "cannot read the blob that it is to sign for"),

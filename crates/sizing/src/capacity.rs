@@ -8,12 +8,12 @@
 use std::num::NonZeroU8;
 use std::time::Duration;
 
-use larkspur_grid::{STRANDS_MAX, Side};
+use larkspur_grid::{Context, Side};
 use larkspur_protocol::tuning::blobs::PIECE_OVERHEAD;
 use larkspur_protocol::tuning::roll_call::POLL_GAP_MIN;
 use larkspur_protocol::{LinkRates, is_count_sure};
 use larkspur_verdict::DOWN_MAX;
-use larkspur_wire::{Network, Timing, Validator, ValidatorSet, column_bands, strands_per_row};
+use larkspur_wire::{Network, Timing, Validator, ValidatorSet, column_bands, seeding};
 
 /// The part of a slot in which pieces can be relayed. The rest goes to hops, samples and syncs.
 const RELAYING_TIME: Duration = Duration::from_secs(2);
@@ -65,7 +65,7 @@ pub fn custodian_link(network: &Network, validators: u32) -> LinkRates {
 /// What it takes to keep one of so many `bands`, among so many `validators`.
 fn band_link(network: &Network, bands: u16, validators: u32) -> LinkRates {
     // A band is sent as the upper halves of its columns, and never as more than the blob itself.
-    let band_bytes = 2 * network.side.capacity_bytes() / usize::from(bands.max(2));
+    let band_bytes = 2 * network.capacity() / usize::from(bands.max(2));
     let one_copy =
         8.0 * band_bytes as f64 * PIECE_OVERHEAD / usable_s(network, RELAYING_TIME.as_secs_f64());
     // The honest custodians relay to all the custodians, and each gets most pieces twice.
@@ -230,12 +230,22 @@ pub fn check_custodian(
 /// Checks that a builder with this `link` can get a full blob to the honest validators in time.
 pub fn check_builder(network: &Network, validators: u32, link: LinkRates) -> Result<(), Shortfall> {
     check_honest_share(network, validators)?;
-    let needed = strands_per_row(network.side) * network.side.half();
-    let share_min = STRAND_OVERHEAD * needed as f64 / STRANDS_MAX as f64;
-    if network.side > Side::FULL && honest_share(network) < share_min {
+    let square = Context::square(network.chain, 0, [0; 32], network.side);
+    let context = Context { capacity: network.capacity(), ..square };
+    let too_few_strands = |rows| {
+        let layout = seeding::layout(&context, rows).expect("the capacity has so many rows");
+        let (needed, count) = (layout.needed(), layout.strand_count());
+        (8 * needed > count).then(|| STRAND_OVERHEAD * needed as f64 / count as f64)
+    };
+    let rows = 1..=network.side.used_rows(network.capacity());
+    // The strands are fewest for their blob where the rows are a power of two, or the most.
+    let rows = rows.clone().filter(|used| used.is_power_of_two() || used == rows.end());
+    let share_min = rows.filter_map(too_few_strands).fold(f64::MIN, f64::max);
+    if honest_share(network) < share_min {
         let advice = format!(
-            "a blob of this `grid` has too few strands for so many colluders: lower it, or \
+            "a blob of this {} has too few strands for so many colluders: lower it, or \
              `colluders_max` to {:.2}",
+            if network.tallest().is_square() { "`grid`" } else { "`blob_mib`" },
             (100.0 * (1.0 - DOWN_MAX - share_min)).floor() / 100.0
         );
         return Err(Shortfall { resource: Resource::HonestShare, advice });
@@ -245,7 +255,7 @@ pub fn check_builder(network: &Network, validators: u32, link: LinkRates) -> Res
 
 /// The least rate at which a builder must send, in bits a second.
 pub fn builder_uplink(network: &Network) -> u64 {
-    let bits = 8.0 * network.side.capacity_bytes() as f64 * STRAND_OVERHEAD;
+    let bits = 8.0 * network.capacity() as f64 * STRAND_OVERHEAD;
     (bits / honest_share(network) / usable_s(network, SEEDING_TIME.as_secs_f64())) as u64
 }
 
@@ -294,13 +304,19 @@ fn check_rate(
     }
     let mut smaller = (1..).map_while(|halvings| Side::new(network.side.get() >> halvings).ok());
     let fitting = smaller.find(|&side| needs(&Network { side, ..*network }) <= bits_per_s);
+    let mut lower_mibs = (network.side.capacity_bytes() >> 20..network.capacity() >> 20).rev();
+    let with_mib = |mib: usize| Network { blob_bytes: Some((mib << 20) as u32), ..*network };
+    let mib = lower_mibs.find(|&mib| mib > 0 && needs(&with_mib(mib)) <= bits_per_s);
+    let lower = match (mib, fitting) {
+        (Some(mib), _) => format!(", or lower the network's `blob_mib` to {mib}"),
+        (None, Some(side)) => format!(", or lower the network's `grid` to {}", side.get()),
+        (None, None) => String::new(),
+    };
     let advice = format!(
-        "{whose} needs {} of at least {:.1} Mbit/s, not {:.1}: raise it{}",
+        "{whose} needs {} of at least {:.1} Mbit/s, not {:.1}: raise it{lower}",
         if resource == Resource::Uplink { "an uplink" } else { "a downlink" },
         (needs(network) as f64 / 1e5).ceil() / 10.0,
         bits_per_s as f64 / 1e6,
-        fitting
-            .map_or(String::new(), |it| format!(", or lower the network's `grid` to {}", it.get())),
     );
     Err(Shortfall { resource, advice })
 }

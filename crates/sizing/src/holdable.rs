@@ -121,7 +121,7 @@ impl Holdable {
 
     fn under(network: &Network, load: Load, link: LinkRates) -> Self {
         let Load { validators, bands, places, members, honest_up, honest } = load;
-        let full_bytes = network.side.capacity_bytes();
+        let full_bytes = network.capacity();
         // The downlink's limit was measured with the default deadline.
         let scale = usable_s(network, SENDING_S) / SENDING_S;
         let (by_downlink, by_uplinks) = if Premises::has_roll_call(bands) {

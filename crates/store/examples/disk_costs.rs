@@ -57,8 +57,7 @@ fn verdict(slot: u64) -> Verdict {
 }
 
 fn columns() -> Result<Custody, larkspur_grid::Error> {
-    let context =
-        Context { chain: [0; 32], slot: 0, randomness: [0; 32], side: Side::FULL, bands: 128 };
+    let context = Context { bands: 128, ..Context::square([0; 32], 0, [0; 32], Side::FULL) };
     let mut blob = vec![0; Side::FULL.capacity_bytes()];
     blake3::Hasher::new().finalize_xof().fill(&mut blob);
     let grid = Grid::commit(context, &blob)?;

@@ -58,10 +58,9 @@ fn read(folder: &dyn Folder, context: Context) -> Result<(Custody, Recovered), D
     let name = file_name(context.slot, BLOB);
     let file = block_parity::read(folder, &name, piece_log::length_max(&context))?;
     let bytes = &file.content;
-    let start_bytes = band_file::length_of_lines(context.side, 0);
-    let mut other_starts = [Axis::Column, Axis::Row]
-        .into_iter()
-        .filter_map(|axis| folder.read(&band_name(context.slot, axis), start_bytes).ok());
+    let mut other_starts = [Axis::Column, Axis::Row].into_iter().filter_map(|axis| {
+        band_file::read_start(folder, &band_name(context.slot, axis), context.side, 0).ok()
+    });
     let blob = if blob_file::magic(bytes) == Some(LOG_MAGIC) {
         let is_whole = |blob: &Custody| blob.lines.len() == context.side.half();
         let under = |start: Vec<u8>| piece_log::decode_under(context, bytes, &start);

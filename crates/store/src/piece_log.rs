@@ -14,7 +14,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use larkspur_grid::{Axis, CELL_BYTES, Context, Line, LineId, StrandLayout};
+use larkspur_grid::{Axis, CELL_BYTES, Context, Line, LineId, Shape, StrandLayout};
 use larkspur_protocol::{Custody, DiskError, LanePiece};
 use larkspur_wire::{HeaderId, seeding};
 
@@ -83,7 +83,9 @@ impl PieceLog {
 }
 
 fn layout_of(known: &Custody) -> Option<StrandLayout> {
-    seeding::layout(known.manifest.context(), known.manifest.layout().used_rows())
+    // A log outlives the limit on a blob's length under which it was written.
+    let context = Context { capacity: usize::MAX, ..*known.manifest.context() };
+    seeding::layout(&context, known.manifest.layout().used_rows())
 }
 
 /// Whether the file `name` is a log.
@@ -94,21 +96,20 @@ pub(crate) fn is_log(folder: &dyn Folder, name: &str) -> bool {
 /// More than a blob's file has in either form: twice the pieces of all lanes, which leaves room for their
 /// indexes and parity.
 pub(crate) fn length_max(context: &Context) -> usize {
-    pieces_at(context) + context.side.get().pow(2) * CELL_BYTES
-}
-
-fn pieces_at(context: &Context) -> usize {
-    LABEL_BYTES + band_file::length_of_lines(context.side, 0)
+    let tallest = Shape::new(context.side, usize::MAX);
+    LABEL_BYTES
+        + band_file::start_bytes(tallest)
+        + context.side.get() * tallest.height() * CELL_BYTES
 }
 
 /// The columns that the log with these `bytes` rebuilds and that pass, up to half of all.
 pub(crate) fn decode(context: Context, bytes: &[u8]) -> Option<Custody> {
-    decode_under(context, bytes, bytes.get(LABEL_BYTES..pieces_at(&context))?)
+    decode_under(context, bytes, band_file::start_of(context.side, bytes.get(LABEL_BYTES..)?)?)
 }
 
 /// The same, with the header and the manifest in `start` in place of its own.
 pub(crate) fn decode_under(context: Context, bytes: &[u8], start: &[u8]) -> Option<Custody> {
-    let mut rest = bytes.get(pieces_at(&context)..)?;
+    let mut rest = bytes.get(LABEL_BYTES + start.len()..)?;
     let known = band_file::decode(context, Axis::Column, start)?;
     let (layout, mut lanes) = (layout_of(&known)?, BTreeMap::<u8, Vec<_>>::new());
     while let Some((index, pieces)) = take_batch(&mut rest, layout.piece_bytes()) {

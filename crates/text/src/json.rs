@@ -159,6 +159,8 @@ pub struct NetworkJson {
     chain: Hex<32>,
     #[serde(serialize_with = "write_side", deserialize_with = "read_side")]
     grid: Side,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    blob_mib: Option<u32>,
     committee: u32,
     samples: u32,
     #[serde(serialize_with = "write_share", deserialize_with = "read_share")]
@@ -246,6 +248,7 @@ impl From<Network> for NetworkJson {
         Self {
             chain: Hex(network.chain),
             grid: network.side,
+            blob_mib: network.blob_bytes.map(|bytes| bytes >> 20),
             committee: network.committee,
             samples: network.samples,
             colluders_max: network.colluders_max,
@@ -264,6 +267,7 @@ impl From<NetworkJson> for Network {
         Self {
             chain: json.chain.0,
             side: json.grid,
+            blob_bytes: json.blob_mib.map(|mib| mib.saturating_mul(1 << 20)),
             band_custodians: larkspur_wire::BAND_CUSTODIANS,
             committee: json.committee,
             samples: json.samples,

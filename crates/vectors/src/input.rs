@@ -49,13 +49,10 @@ pub fn borrowed<T: Copy>(items: &[(T, Vec<u8>)]) -> impl Iterator<Item = (T, &[u
 
 pub fn context(input: &Value) -> Context {
     let context = &input["context"];
-    Context {
-        chain: array(&context["chain"]),
-        slot: plain(&context["slot"]),
-        randomness: array(&context["randomness"]),
-        side: Side::new(plain(&context["side"])).expect("the side is valid"),
-        bands: 1,
-    }
+    let side = Side::new(plain(&context["side"])).expect("the side is valid");
+    let (chain, randomness) = (array(&context["chain"]), array(&context["randomness"]));
+    let square = Context::square(chain, plain(&context["slot"]), randomness, side);
+    Context { capacity: context.get("capacity").map_or(square.capacity, plain), ..square }
 }
 
 pub fn commitment(input: &Value) -> Commitment {

@@ -173,7 +173,7 @@ impl Check<'_> {
 
     fn manifest(&mut self) -> Result<Manifest, Unfounded> {
         let commitment = self.header()?.commitment;
-        let bytes = self.input.bytes(Manifest::byte_length(self.context.side))?;
+        let bytes = self.input.bytes(Manifest::byte_length(commitment.shape(self.context.side)))?;
         Ok(Manifest::from_bytes(*self.context, commitment, bytes)?)
     }
 
@@ -203,9 +203,7 @@ impl Check<'_> {
         let (side, layout) = (self.context.side, manifest.layout());
         let mut data = Vec::new();
         for _ in 0..side.half() {
-            let mut half = self.input.bytes(layout.column_bytes())?.to_vec();
-            half.resize(side.half() * grid::CELL_BYTES, 0);
-            data.push(half);
+            data.push(self.input.bytes(layout.column_bytes())?.to_vec());
         }
         check_columns(manifest, 0, &data)?;
         Ok((side.half(), parity_columns(layout, &data)))

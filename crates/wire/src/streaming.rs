@@ -8,17 +8,22 @@
 
 use std::ops::RangeInclusive;
 
-use larkspur_grid::{Axis, Context};
+use larkspur_grid::{Axis, Context, SQUARE_STRANDS_MAX};
 
 use crate::assignment::Band;
 use crate::identity::{PublicKey, Validator, digest};
-use crate::limits::lane_width;
+use crate::limits::{lane_width, strands_per_row};
 
 /// The turns of a member's requests to one custodian for one lane. Each must be above the last, which
 /// bounds their number and makes a replay useless.
 pub const REQUEST_TURNS: RangeInclusive<u8> = 0..=127;
 /// The same for its pings, which are requests for no pieces.
 pub const PING_TURNS: RangeInclusive<u8> = 240..=255;
+
+/// Whether members may stream a blob that uses so many rows. A bit for each of its strands must fit a datagram.
+pub fn is_streamable(context: &Context, used_rows: usize) -> bool {
+    4 * used_rows * strands_per_row(context.side) <= SQUARE_STRANDS_MAX
+}
 
 /// The lanes that make the blob: half of all.
 pub fn lanes_needed(context: &Context) -> usize {

@@ -50,13 +50,8 @@ fn copies(kept: &[u16]) -> f64 {
 /// The most stake with which a count has not passed in `slot`, as validators say "yes" in a random order.
 fn share_too_low(network: &Network, set: &ValidatorSet, slot: u64) -> f64 {
     let mut rng = ChaCha8Rng::seed_from_u64(slot);
-    let context = Context {
-        chain: [0; 32],
-        slot,
-        randomness: [1; 32],
-        side: network.side,
-        bands: network.bands(set),
-    };
+    let square = Context::square([0; 32], slot, [1; 32], network.side);
+    let context = Context { bands: network.bands(set), ..square };
     let mut bands = vec![Vec::new(); Band::count(&context, Axis::Column).into()];
     for member in set.iter() {
         let [_, columns] = set.bands_of(network, &context, member);

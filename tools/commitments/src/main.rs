@@ -72,7 +72,7 @@ fn time<T>(name: &str, step: &str, work: impl Fn() -> T) -> T {
 
 fn larkspur(name: &str, blob: &Blob) {
     let side = Side::new(512).unwrap();
-    let context = Context { chain: [1; 32], slot: 7, randomness: [2; 32], side, bands: 128 };
+    let context = Context { bands: 128, ..Context::square([1; 32], 7, [2; 32], side) };
     time(name, "commit, keeping all cells", || Grid::commit(context, blob).unwrap());
     let grid = time(name, "commit", || Grid::of_blob(context, blob.clone()).unwrap());
     let (commitment, bytes) = (*grid.manifest().commitment(), grid.manifest().as_bytes());

@@ -1,4 +1,4 @@
-//! Doubling a power of two of shards in place, in memory that can be used again.
+//! Doubling some shards in place, in memory that can be used again.
 
 use super::kernel::{BLOCK_BYTES, Task};
 
@@ -10,16 +10,20 @@ pub(crate) struct Extender {
     /// Where the shards are in the buffer. They start on a cache line, so that no vector straddles two.
     start: usize,
     end: usize,
+    /// The end of the power of two of shards that the transforms work on.
+    coset_end: usize,
 }
 
 impl Extender {
-    /// Drops its shards, and makes room for `k`, which must be a power of two.
+    /// Drops its shards, and makes room for `k`.
     pub fn reset(&mut self, k: usize, shard_bytes: usize) {
-        assert!(k.is_power_of_two() && shard_bytes.is_multiple_of(BLOCK_BYTES));
+        assert!(shard_bytes.is_multiple_of(BLOCK_BYTES));
+        let coset_bytes = k.next_power_of_two() * shard_bytes;
         self.buffer.clear();
-        self.buffer.reserve_exact(k * shard_bytes + BLOCK_BYTES);
+        self.buffer.reserve_exact(coset_bytes + BLOCK_BYTES);
         self.start = self.buffer.as_ptr().addr().wrapping_neg() % BLOCK_BYTES;
         (self.shard_bytes, self.end) = (shard_bytes, self.start + k * shard_bytes);
+        self.coset_end = self.start + coset_bytes;
         self.buffer.resize(self.start, 0);
     }
 
@@ -37,11 +41,12 @@ impl Extender {
 
     /// Pads the data, and replaces it by its shards from `k` to `2 * k`.
     pub fn extend(&mut self) {
-        self.pad();
+        self.buffer.resize(self.coset_end, 0);
         let (shards, shard_bytes) = (&mut self.buffer[self.start..], self.shard_bytes);
         let first_point = shards.len() / shard_bytes;
         Task::Interpolate { shards, shard_bytes, first_point: 0 }.run();
         Task::Evaluate { shards, shard_bytes, first_point }.run();
+        self.buffer.truncate(self.end);
     }
 
     /// The shards, end to end.

@@ -8,11 +8,11 @@ use crate::{Case, cases, column, context, noise, row};
 
 /// Changes one bit of a column and codes it again, so that the column alone is still a codeword.
 pub fn tamper(cells: &mut Cells, id: LineId, bit: usize) {
-    let side = cells.side();
+    let half = cells.shape().half(id.axis());
     let mut data: Vec<u8> =
-        (0..side.half() as u16).flat_map(|index| *cells.cell(id.position(index))).collect();
+        (0..half as u16).flat_map(|index| *cells.cell(id.position(index))).collect();
     data[bit / 8] ^= 1 << (bit % 8);
-    let coded = code::encode(side.half(), CELL_BYTES, &data, 0..side.get());
+    let coded = code::encode(half, CELL_BYTES, &data, 0..2 * half);
     for (index, cell) in (0..).zip(coded.as_chunks().0) {
         *cells.cell_mut(id.position(index)) = *cell;
     }
@@ -67,9 +67,9 @@ proptest! {
     #[test]
     fn a_column_that_is_not_a_codeword_fails_from_any_half(case in cases(), cell: Index) {
         let id = column(3);
-        let position = id.position(cell.index(case.side.get()) as u16);
+        let position = id.position(cell.index(case.shape().height()) as u16);
         let grid = forge(case, |cells| cells.cell_mut(position)[0] ^= 1);
-        let cells = case.any_half().into_iter().map(|index| (index, grid.cell(id.position(index))));
+        let cells = case.any_half(Axis::Column).into_iter().map(|index| (index, grid.cell(id.position(index))));
         prop_assert_eq!(Line::rebuild(grid.manifest(), id, cells), Err(Error::WrongRoot));
     }
 }

@@ -8,16 +8,16 @@ use proptest::sample::Index;
 
 use crate::{Case, cases, choose, column, context, noise, row};
 
-fn all_lines(side: Side) -> impl Iterator<Item = LineId> {
-    (0..side.get() as u16).flat_map(|index| [row(index), column(index)])
+fn all_lines(shape: Shape) -> impl Iterator<Item = LineId> {
+    (0..shape.height() as u16).map(row).chain((0..shape.side().get() as u16).map(column))
 }
 
-fn pick_line(side: Side, pick: Index) -> LineId {
-    all_lines(side).nth(pick.index(2 * side.get())).unwrap()
+fn pick_line(shape: Shape, pick: Index) -> LineId {
+    all_lines(shape).nth(pick.index(all_lines(shape).count())).unwrap()
 }
 
 fn rebuild_from_any_half(case: Case, grid: &Grid, id: LineId) {
-    let half = case.any_half();
+    let half = case.any_half(id.axis());
     let cells = half.iter().map(|&index| (index, grid.cell(id.position(index))));
     let too_few = Line::rebuild(grid.manifest(), id, cells.clone().skip(1));
     assert!(matches!(too_few, Err(Error::TooFewShards { .. })));
@@ -33,7 +33,7 @@ fn cells_lost(grid: &Grid, is_withheld: impl Fn(Position) -> bool) -> usize {
         positions.filter(|&at| !is_withheld(at)).map(|at| (at, grid.cell(at).to_vec())).collect();
     loop {
         let before = held.len();
-        for id in all_lines(side) {
+        for id in all_lines(side.square()) {
             let cells = indexes.clone().filter_map(|i| Some((i, &held.get(&id.position(i))?[..])));
             if let Ok(line) = Line::rebuild(grid.manifest(), id, cells) {
                 held.extend(indexes.clone().map(|i| (id.position(i), line.cell(i).to_vec())));
@@ -50,12 +50,13 @@ proptest! {
 
     #[test]
     fn any_half_of_a_line_rebuilds_it(case in cases(), line: Index) {
-        rebuild_from_any_half(case, &case.grid(), pick_line(case.side, line));
+        rebuild_from_any_half(case, &case.grid(), pick_line(case.shape(), line));
     }
 
     #[test]
     fn one_wrong_cell_fails_the_rebuilt_line(case in cases(), line: Index) {
-        let (grid, id, half) = (case.grid(), pick_line(case.side, line), case.any_half());
+        let (grid, id) = (case.grid(), pick_line(case.shape(), line));
+        let half = case.any_half(id.axis());
         let wrong = noise(!case.seed, CELL_BYTES);
         let cells = half[1..].iter().map(|&index| (index, grid.cell(id.position(index))));
         let rebuilt = Line::rebuild(grid.manifest(), id, cells.chain([(half[0], &wrong[..])]));
@@ -65,7 +66,7 @@ proptest! {
     #[test]
     fn any_half_of_the_columns_rebuilds_the_blob(case in cases()) {
         let grid = case.grid();
-        let columns: Vec<Line> = case.any_half().into_iter().map(|c| grid.line(column(c))).collect();
+        let columns: Vec<Line> = case.any_half(Axis::Row).into_iter().map(|c| grid.line(column(c))).collect();
         prop_assert!(rebuild_blob(grid.manifest(), &columns[1..]).is_err());
         prop_assert_eq!(rebuild_blob(grid.manifest(), &columns), Ok(case.blob()));
     }
@@ -83,20 +84,21 @@ proptest! {
 
     #[test]
     fn a_changed_bit_position_or_slot_fails_verification(
-        log in 4..=6_usize, line: Index, cell: Index, count in 1..=2_u16, bit: Index,
+        log in 4..=6_usize, squares in 1..=3_usize, line: Index, cell: Index, count in 1..=2_u16, bit: Index,
     ) {
         let case = Case::full(Side::new(1 << log).unwrap());
-        let (grid, id, side) = (case.grid(), pick_line(case.side, line), case.side.get() as u16);
-        let (manifest, first) = (grid.manifest(), cell.index(side.into()) as u16 / count * count);
+        let case = Case { length: squares * case.length, ..case };
+        let (grid, id, height) = (case.grid(), pick_line(case.shape(), line), case.shape().height() as u16);
+        let (manifest, first) = (grid.manifest(), cell.index(case.shape().cells(id.axis())) as u16 / count * count);
         let mut proven = grid.line(id).prove(first, count);
         let verified = manifest.verify(id, first, count, &proven).unwrap();
         prop_assert!(verified.cells().all(|(index, cell)| cell == grid.cell(id.position(index))));
         prop_assert_eq!(verified.cells().count(), usize::from(count));
 
-        for other in (0..2 * side).filter(|&other| other != first) {
+        for other in (0..4 * height).filter(|&other| other != first) {
             prop_assert!(manifest.verify(id, other, count, &proven).is_err());
         }
-        for other in all_lines(case.side).chain([row(side), column(side)]) {
+        for other in all_lines(case.shape()).chain([row(height), column(case.side.get() as u16)]) {
             prop_assert_eq!(manifest.verify(other, first, count, &proven).is_ok(), other == id);
         }
         for other in [0, 3 - count, 3, u16::MAX] {
@@ -166,7 +168,8 @@ fn impossible_sides_and_lengths_are_refused() {
     for side in [0, 8, 48, 2048, 1 << 16 | 16] {
         assert_eq!(Side::new(side), Err(Error::BadSide(side)));
     }
-    let too_long = Grid::commit(context(Side::MIN), &noise(0, Side::MIN.capacity_bytes() + 1));
+    let too_long =
+        Grid::commit(context(Side::MIN), &noise(0, Side::MIN.tallest_capacity_bytes() + 1));
     assert!(matches!(too_long, Err(Error::BlobTooLong { .. })));
 }
 

@@ -6,8 +6,9 @@ mod inclusion;
 mod lines;
 mod reference;
 mod seeding;
+mod tall;
 
-use larkspur_grid::{Axis, Context, Grid, LineId, Side};
+use larkspur_grid::{Axis, Context, Grid, LineId, Shape, Side};
 use proptest::prelude::*;
 
 /// Reproducible bytes with no pattern.
@@ -27,7 +28,10 @@ fn choose(seed: u64, count: usize, limit: usize) -> Vec<u16> {
 }
 
 fn context(side: Side) -> Context {
-    Context { chain: [1; 32], slot: 7, randomness: [2; 32], side, bands: 1 }
+    Context {
+        capacity: side.tallest_capacity_bytes(),
+        ..Context::square([1; 32], 7, [2; 32], side)
+    }
 }
 
 fn column(index: u16) -> LineId {
@@ -59,18 +63,24 @@ impl Case {
         Grid::commit(context(self.side), &self.blob()).unwrap()
     }
 
-    /// A random half of a line's indexes.
-    fn any_half(self) -> Vec<u16> {
-        choose(self.seed, self.side.half(), self.side.get())
+    fn shape(self) -> Shape {
+        Shape::new(self.side, self.length)
+    }
+
+    /// A random half of the indexes in a line along `axis`.
+    fn any_half(self, axis: Axis) -> Vec<u16> {
+        choose(self.seed, self.shape().half(axis), self.shape().cells(axis))
     }
 }
 
-/// Small grids, with empty, tiny, partial and full blobs.
+/// Small grids, with empty, tiny, partial, full and tall blobs.
 fn cases() -> impl Strategy<Value = Case> {
     (4..=6, any::<u64>()).prop_flat_map(|(log, seed)| {
         let side = Side::new(1_usize << log).unwrap();
         let capacity = side.capacity_bytes();
-        prop_oneof![1 => Just(0), 1 => 1..600_usize, 4 => 0..capacity, 2 => Just(capacity)]
+        let tall = capacity + 1..=capacity * (160 / side.half()).min(7);
+        let full = (1..=4_usize).prop_map(move |squares| squares * capacity);
+        prop_oneof![1 => Just(0), 1 => 1..600_usize, 4 => 0..capacity, 2 => Just(capacity), 3 => tall, 1 => full]
             .prop_map(move |length| Case { side, length, seed })
     })
 }

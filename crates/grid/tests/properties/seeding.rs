@@ -20,7 +20,7 @@ fn strand(encoder: &StrandEncoder, index: u16) -> Strand {
 
 /// Sends a band one piece from each of some random strands, and checks the columns it gets. Those
 /// give its piece of any other strand, as do that strand's pieces in half of the lanes.
-fn seed_a_band(case: Case, shape: (usize, usize)) {
+pub fn seed_a_band(case: Case, shape: (usize, usize)) {
     let (layout, grid) = (layout(case, shape), case.grid());
     let encoder = StrandEncoder::new(layout, &case.blob());
     let band = choose(case.seed, 1, layout.lanes())[0];
@@ -84,7 +84,7 @@ proptest! {
         let grid = case.grid();
         let (context, commitment) = (context(case.side), *grid.manifest().commitment());
         let all = Pages::new(grid.manifest());
-        let indexes = choose(case.seed, pages_needed(case.side), page_count(case.side));
+        let indexes = choose(case.seed, pages_needed(case.shape()), page_count(case.shape()));
         let pages: Vec<_> = indexes.into_iter().map(|index| (index, all.page(index))).collect();
         let pages = pages.iter().map(|(index, page)| (*index, &page[..]));
         prop_assert!(pages.clone().all(|(index, page)| verify_page(&context, &commitment, index, page)));
@@ -101,7 +101,7 @@ proptest! {
         // An empty blob's roots are all equal, and so are some of its pages.
         let is_also_the_next = case.length == 0 && page == pages.page(41);
         prop_assert_eq!(verify_page(&context, commitment, 41, &page), is_also_the_next);
-        prop_assert!(!verify_page(&context, commitment, 40 + page_count(case.side) as u16, &page));
+        prop_assert!(!verify_page(&context, commitment, 40 + page_count(case.shape()) as u16, &page));
         let next_slot = Context { slot: 8, ..context };
         prop_assert!(!verify_page(&next_slot, commitment, 40, &page));
         let bit = bit.index(page.len() * 8);
@@ -138,7 +138,8 @@ fn an_encoder_makes_the_same_strands_in_any_order() {
 #[test]
 fn a_layout_whose_pieces_would_not_fit_a_packet_is_refused() {
     for (used_rows, lane_width, split) in [(8, 4, 1), (0, 2, 2), (9, 2, 2), (8, 3, 2), (8, 2, 0)] {
-        assert!(StrandLayout::new(&context(Side::MIN), used_rows, lane_width, split).is_err());
+        let context = Context::square([1; 32], 7, [2; 32], Side::MIN);
+        assert!(StrandLayout::new(&context, used_rows, lane_width, split).is_err());
     }
 }
 

@@ -4,7 +4,7 @@
 //! is as good as giving every colluder the whole grid, and it leaves one party to count what is
 //! out.
 
-use larkspur_grid::{Column, LineId, Side};
+use larkspur_grid::{Column, LineId, Shape};
 use larkspur_wire::{Cursor, Message, Validator};
 
 /// A colluder's report that `victim` has asked for one cell of a column, or for a run of pairs.
@@ -24,13 +24,13 @@ impl Leak {
         Message::Repair { slot, lane: 0, wanted: 0, settled_ms: 0, have }
     }
 
-    pub fn decode(message: &Message, side: Side) -> Option<Self> {
+    pub fn decode(message: &Message, shape: Shape) -> Option<Self> {
         let Message::Repair { have, .. } = message else { return None };
         let mut input = Cursor::new(have);
         let victim = input.validator().ok()?;
         let (column, first, count) = (input.u16().ok()?, input.u16().ok()?, input.u16().ok()?);
-        let fits = usize::from(column) < side.get()
-            && usize::from(first) + usize::from(count) <= side.get()
+        let fits = usize::from(column) < shape.side().get()
+            && usize::from(first) + usize::from(count) <= shape.height()
             && (count == 1 || (first | count).is_multiple_of(2));
         fits.then_some(Self { victim, line: LineId::Column(Column(column)), first, count })
     }

@@ -23,6 +23,7 @@ impl Population {
         Network {
             chain: secret(self.scenario.seed, "chain", 0),
             side: Side::new(sizes.grid).expect("a valid scenario has a valid side"),
+            blob_bytes: sizes.blob_mib.map(|mib| (mib * f64::from(1 << 20)) as u32),
             committee: sizes.committee as u32,
             samples: sizes.samples as u32,
             colluders_max: Share::at_least(sizes.colluders_max).expect("the scenario is valid"),

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use super::{CELL_BYTES, Population};
+use larkspur_grid::CELL_BYTES;
+
+use super::Population;
 use crate::rng::SeededRng;
 
 const AGE_MAX: Duration = Duration::from_secs(59 * 60);

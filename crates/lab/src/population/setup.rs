@@ -17,6 +17,7 @@ impl Population {
             slots: self.scenario.slots,
             nodes: self.nodes(),
             grid: network.grid as u32,
+            blob_bytes: self.network().blob_bytes,
             samples: network.samples as u32,
             stakes: if network.stake == Stake::Equal { Vec::new() } else { self.stakes.clone() },
             total_stake,

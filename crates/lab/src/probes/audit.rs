@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use larkspur_grid::{Axis, Context, LineId, Manifest, pages_needed};
+use larkspur_grid::{Axis, Context, LineId, Manifest, Shape, pages_needed};
 use larkspur_wire::{
     Cells, Cookie, Datagram, Declined, Fetch, KeptBands, Message, Page, REQUEST_DATAGRAMS_MAX,
 };
@@ -33,12 +33,15 @@ pub struct Audit {
     age: Duration,
     /// The custodian's rows, then its columns.
     lines: Vec<LineId>,
+    /// The size of the grid, for which the least stands in until a page has come.
+    shape: Shape,
     /// Where each is in `lines`.
     places: FxHashMap<LineId, usize>,
     cookie: Cookie,
     pages: BTreeMap<u16, Page>,
     manifest: Option<Manifest>,
-    /// For each pair of each line in turn, whether it has been served.
+    /// For each pair of each line in turn, whether it has been served. A row has as many places as a
+    /// column, and those beyond its end count as served.
     served: Vec<bool>,
     unserved: usize,
     /// Where in `served` the next round starts, so that one missing line cannot hide the others.
@@ -56,11 +59,12 @@ impl Audit {
     /// Starts to audit a node that keeps these `bands`, when the slot of `context` is `age` old.
     pub fn new(now: Duration, context: Context, bands: [KeptBands; 2], age: Duration) -> Self {
         let lines: Vec<LineId> = bands.into_iter().flat_map(KeptBands::lines).collect();
-        Self {
+        let mut audit = Self {
             context,
             age,
-            served: vec![false; lines.len() * context.side.half()],
-            unserved: lines.len() * context.side.half(),
+            shape: context.side.square(),
+            served: Vec::new(),
+            unserved: 0,
             places: lines.iter().copied().zip(0..).collect(),
             lines,
             cookie: Cookie::default(),
@@ -73,7 +77,19 @@ impl Audit {
             awaited: 0,
             next_round: now,
             gives_up: now + PATIENCE,
-        }
+        };
+        audit.expect(context.side.square());
+        audit
+    }
+
+    /// Expects every pair of its lines in a grid of this `shape`.
+    fn expect(&mut self, shape: Shape) {
+        let places = |line: &LineId| {
+            let pairs = shape.half(line.axis());
+            (0..shape.data_rows()).map(move |pair| pair >= pairs)
+        };
+        (self.shape, self.served) = (shape, self.lines.iter().flat_map(places).collect());
+        self.unserved = self.served.iter().filter(|&&is_served| !is_served).count();
     }
 
     /// The slot that is audited.
@@ -148,7 +164,7 @@ impl Audit {
     }
 
     fn ask_for_pages(&mut self, count: usize) -> usize {
-        let needed = pages_needed(self.context.side) as u16;
+        let needed = pages_needed(self.shape) as u16;
         let wanted: Vec<u16> =
             (0..needed).filter(|it| !self.pages.contains_key(it)).take(count).collect();
         for run in wanted.chunk_by(|&at, &next| next == at + 1).flat_map(in_requests) {
@@ -159,7 +175,7 @@ impl Audit {
     }
 
     fn ask_for_cells(&mut self, count: usize) -> usize {
-        let (slot, pairs, total) = (self.slot(), self.context.side.half(), self.served.len());
+        let (slot, pairs, total) = (self.slot(), self.shape.data_rows(), self.served.len());
         let in_turn = (self.cursor..total).chain(0..self.cursor);
         let wanted: Vec<usize> = in_turn.filter(|&at| !self.served[at]).take(count).collect();
         let runs = wanted.chunk_by(|&at, &next| next == at + 1 && next % pairs != 0);
@@ -181,7 +197,10 @@ impl Audit {
         {
             return false;
         }
-        if self.pages.len() == pages_needed(self.context.side) {
+        if self.pages.len() == 1 {
+            self.expect(commitment.shape(self.context.side));
+        }
+        if self.pages.len() == pages_needed(self.shape) {
             let pages = self.pages.iter().map(|(&index, page)| (index, page.proven()));
             self.manifest = Manifest::from_pages(self.context, commitment, pages).ok();
         }
@@ -206,7 +225,7 @@ impl Audit {
         let line = *self.places.get(&cells.line)?;
         let pair =
             self.manifest.as_ref()?.verify(cells.line, cells.first, 2, &cells.proven).ok()?;
-        let place = line * side.half() + usize::from(cells.first / 2);
+        let place = line * self.shape.data_rows() + usize::from(cells.first / 2);
         // Where a row crosses one of the custodian's columns, the cell counts with the column.
         let crosses = |index| {
             cells.line.axis() == Axis::Row

@@ -52,7 +52,8 @@ pub fn checksum(cells: impl IntoIterator<Item = (u32, Tag)>) -> u32 {
     cells.into_iter().map(mix).fold(0, u32::wrapping_add)
 }
 
-/// Positions of cells, each `column * side + row`, in ascending order. Repeats are kept.
+/// Positions of cells, each `column * side + row`, in ascending order. Repeats are kept. A tall grid is
+/// numbered in that way square after square.
 ///
 /// It is written as the gaps between positions, which are small within a column and compress well.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -115,6 +116,11 @@ impl Cells {
 pub struct GridTags(#[serde(with = "hex")] Vec<u8>);
 
 impl GridTags {
+    /// How many cells the grid has.
+    pub fn cells(&self) -> u32 {
+        (self.0.len() / size_of::<Tag>()) as u32
+    }
+
     /// The checksum that the cells at `positions` should have, if all are inside the grid.
     pub fn checksum(&self, positions: impl IntoIterator<Item = u32>) -> Option<u32> {
         let (tags, _) = self.0.as_chunks();

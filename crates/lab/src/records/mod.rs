@@ -38,7 +38,7 @@ pub use entry::{
     Actor, Answer, Audited, Committed, Entry, Fact, Ground, Phase, Place, Read, Rebuilt, Sampled,
     Sent, Traffic, Verdict,
 };
-pub use evidence::{CellSet, Cells, Digest, Tag};
+pub use evidence::{CellSet, Cells, Digest, GridTags, Tag};
 pub use history::History;
 pub use journal::Journal;
 pub use recorder::Recorder;

@@ -1,5 +1,7 @@
 //! Converts the protocol's values to their form in the records.
 
+use std::ops::Range;
+
 use larkspur_grid::{CELL_BYTES, Column, Grid, Position, Row, Side};
 use larkspur_protocol::Publication;
 use larkspur_rollup::bundle::is_bundle;
@@ -7,9 +9,10 @@ use larkspur_wire::{HeaderId, Vote};
 
 use super::{Answer, Committed, Digest, Ground, Tag, Verdict};
 
-/// The number by which the records know a cell's position.
+/// The number by which the records know a cell's position. It does not depend on the grid's height.
 pub fn position(side: Side, Position { row, column }: Position) -> u32 {
-    u32::from(column.0) * side.get() as u32 + u32::from(row.0)
+    let (side, row) = (side.get() as u32, u32::from(row.0));
+    (row / side * side + u32::from(column.0)) * side + row % side
 }
 
 impl From<HeaderId> for Digest {
@@ -50,14 +53,15 @@ impl Committed {
     /// grid.
     pub fn of(Publication { header, grid }: &Publication, given: Option<&[u8]>) -> Self {
         let context = grid.manifest().context();
-        let side = context.side.get() as u16;
+        let (side, height) = (context.side.get() as u16, grid.manifest().shape().height() as u16);
+        let square = |top| (0..side).flat_map(move |column| cells(grid, column, top..top + side));
         Self {
             commitment: header.id(context).into(),
             blob: given.map_or_else(|| Digest::of(&blob_in(grid)), Digest::of),
             parts: given
                 .filter(|blob| is_bundle(blob))
                 .map_or_else(Vec::new, |it| parts(it, context.side)),
-            grid: (0..side).flat_map(|column| cells(grid, column)).map(Tag::of).collect(),
+            grid: (0..height).step_by(side.into()).flat_map(square).map(Tag::of).collect(),
         }
     }
 }
@@ -67,8 +71,7 @@ fn parts(blob: &[u8], side: Side) -> Vec<(u64, Digest)> {
     (0..).step_by(length).zip(blob.chunks(length).map(Digest::of)).collect()
 }
 
-fn cells(grid: &Grid, column: u16) -> impl Iterator<Item = &[u8]> {
-    let rows = 0..grid.manifest().context().side.get() as u16;
+fn cells(grid: &Grid, column: u16, rows: Range<u16>) -> impl Iterator<Item = &[u8]> {
     rows.map(move |row| grid.cell(Position { row: Row(row), column: Column(column) }))
 }
 
@@ -76,7 +79,8 @@ fn blob_in(grid: &Grid) -> Vec<u8> {
     let (layout, side) = (grid.manifest().layout(), grid.manifest().context().side);
     let mut blob = Vec::with_capacity(layout.length());
     for column in 0..side.half() as u16 {
-        blob.extend(cells(grid, column).flatten().take(layout.blob_range(Column(column)).len()));
+        let used = cells(grid, column, 0..layout.used_rows() as u16);
+        blob.extend(used.flatten().take(layout.blob_range(Column(column)).len()));
     }
     blob
 }

@@ -54,12 +54,15 @@ fn facts(setup: &Setup, slots: usize) -> String {
     };
     let Setup { grid, seed, .. } = setup;
     let (nodes, world) = (count(setup.nodes), world(&setup.world));
-    let blob = match (*grid as usize / 2).pow(2) * CELL_BYTES {
+    let square_bytes = (*grid as usize / 2).pow(2) * CELL_BYTES;
+    let bytes = setup.blob_bytes.map_or(square_bytes, |bytes| bytes as usize);
+    let height = bytes.div_ceil(square_bytes) * *grid as usize;
+    let blob = match bytes {
         bytes @ ..0x10_0000 => format!("{} KiB", bytes >> 10),
         bytes => format!("{} MiB", bytes >> 20),
     };
     format!(
-        "<b>{mode}</b> · {nodes} nodes · {grid} × {grid} cells · blobs of up to {blob} · \
+        "<b>{mode}</b> · {nodes} nodes · {height} × {grid} cells · blobs of up to {blob} · \
          {slots} slots · seed {seed} · {world}"
     )
 }

@@ -1,5 +1,6 @@
 //! `--grid`: the same scenario on a smaller grid, with its ratios kept.
 
+use larkspur_grid::CELL_BYTES;
 use larkspur_protocol::holdable_bytes;
 
 use super::{LinkClass, Network, Scenario};
@@ -26,6 +27,7 @@ impl Scenario {
             nodes: scaled(before.nodes, scale),
             committee: scaled(before.committee, scale),
             grid,
+            blob_mib: before.blob_mib.map(|mib| mib * scale * scale),
             ..before
         };
         self.machines.racks = scaled(self.machines.racks, scale);
@@ -58,5 +60,8 @@ fn scaled(count: usize, scale: f64) -> usize {
 
 /// One copy of the grid and a cell's worth of header for each node, in cells.
 fn builder_load(network: Network) -> f64 {
-    (network.grid * network.grid + network.nodes) as f64
+    let square = (network.grid * network.grid) as f64;
+    let cells =
+        network.blob_mib.map_or(square, |mib| 4.0 * mib * f64::from(1 << 20) / CELL_BYTES as f64);
+    cells + network.nodes as f64
 }

@@ -170,7 +170,7 @@ impl Disk {
             DiskRequest::HoldPieces { pieces, .. } => {
                 Duration::from_nanos((pieces.len() * PIECE_BYTES_MAX) as u64 * NS_PER_BYTE)
             }
-            DiskRequest::TidyBlob(context) => spreading(context.side.capacity_bytes()),
+            DiskRequest::TidyBlob(context) => spreading(context.capacity),
             _ => Duration::ZERO,
         };
         let (began, syncs) = (*free_at.max(at), syncs_for_sure(request).into());
@@ -200,9 +200,12 @@ fn syncs_for_sure(request: &DiskRequest) -> bool {
     )
 }
 
+fn cells(custody: &Custody) -> usize {
+    custody.lines.iter().map(|line| line.shape().cells(line.id().axis())).sum()
+}
+
 fn copying(custody: &Custody) -> Duration {
-    let lines =
-        custody.lines.len() * custody.manifest.context().side.half() * larkspur_grid::CELL_BYTES;
+    let lines = cells(custody) / 2 * CELL_BYTES;
     Duration::from_nanos((lines + custody.manifest.as_bytes().len()) as u64 * NS_PER_BYTE)
 }
 
@@ -228,6 +231,6 @@ fn loading(reply: &DiskReply) -> Duration {
         }
         _ => return Duration::ZERO,
     };
-    work.add(Op::BuildLine, custody.lines.len() * custody.manifest.context().side.get());
+    work.add(Op::BuildLine, cells(custody));
     copying(custody) + costs::of(work)
 }

@@ -158,7 +158,7 @@ mod tests {
     fn forged_cells_and_lines_are_refused_after_the_true_ones_have_passed() {
         with_memo(1024, || {
             let side = Side::new(16).unwrap();
-            let context = Context { chain: [1; 32], slot: 7, randomness: [2; 32], side, bands: 1 };
+            let context = Context::square([1; 32], 7, [2; 32], side);
             let grid = Grid::commit(context, &b"a rollup's batch ".repeat(1000)).unwrap();
             let (manifest, id) = (grid.manifest(), LineId::Column(Column(11)));
             let (mut data, mut sample) = (grid.line(id).data().to_vec(), grid.line(id).prove(5, 1));

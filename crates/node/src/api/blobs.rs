@@ -21,9 +21,9 @@ use tokio::time::{sleep, timeout};
 use super::session::Session;
 
 pub(super) fn routes(session: Arc<Session>) -> Router {
-    let side = session.api.network.side;
-    let blobs = post(give_blob).layer(DefaultBodyLimit::max(side.capacity_bytes()));
-    let payloads = post(give_payload).layer(DefaultBodyLimit::max(payload_bytes_max(side)));
+    let network = session.api.network;
+    let blobs = post(give_blob).layer(DefaultBodyLimit::max(network.capacity()));
+    let payloads = post(give_payload).layer(DefaultBodyLimit::max(payload_bytes_max(network.side)));
     Router::new()
         .route("/chain/v1/blobs/{slot}", blobs)
         .route("/chain/v1/payloads/{slot}", payloads)

@@ -20,7 +20,9 @@ use super::session::Session;
 
 pub(super) fn routes(session: Arc<Session>) -> Router {
     // The longest evidence is a blob with its manifest.
-    let limit = DefaultBodyLimit::max(2 * session.api.network.side.capacity_bytes());
+    let limit = DefaultBodyLimit::max(
+        2 * session.api.network.capacity().max(session.api.network.side.capacity_bytes()),
+    );
     Router::new()
         .route("/chain/v1/evidence", get(list))
         .route("/chain/v1/evidence/{slot}", post(check).layer(limit))

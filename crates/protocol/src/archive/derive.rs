@@ -42,7 +42,7 @@ impl Archive {
         work.add(Op::BuildLine, side.get());
         if decodes {
             work.add(Op::Decode, source.manifest.layout().length());
-            work.add(Op::BuildLine, side.half() * side.get());
+            work.add(Op::BuildLine, side.half() * source.manifest.shape().height());
         }
         env.compute(Job::new(work, move || {
             if decodes {

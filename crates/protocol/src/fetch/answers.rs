@@ -79,7 +79,10 @@ impl Fetcher {
                 self.saw_other_header = true;
                 return Err(Dropped::Misdirected);
             }
-            self.header = Some(header);
+            if self.header.replace(header).is_none() {
+                let shape = header.commitment.shape(self.subject.context.side);
+                self.resize_goals(now, |transfer| transfer.reshape(shape));
+            }
         }
         self.add(now, Goal::Manifest, page.index(), page.proven(), work);
         Ok(())
@@ -109,7 +112,7 @@ impl Fetcher {
             return Ok(());
         }
         if self.manifest.is_none()
-            || !context.side.is_provable(cells.first, 2)
+            || !cells.first.is_multiple_of(2)
             || !self.sources.has_asked(goal.holders(&context, unit), from)
         {
             return Err(Dropped::Misdirected);
@@ -145,7 +148,7 @@ impl Fetcher {
         };
         let (context, header) = (self.subject.context, self.header.expect("a page has brought it"));
         let Some(manifest) = &self.manifest else {
-            work.add(Op::Decode, Manifest::byte_length(context.side));
+            work.add(Op::Decode, Manifest::byte_length(header.commitment.shape(context.side)));
             let Ok(manifest) = Manifest::from_pages(context, header.commitment, transfer.units())
             else {
                 return self.cancel_all();

@@ -4,7 +4,7 @@
 //! Reservations that nothing came for are handed back, or loss and useless peers would leave part
 //! of the link idle.
 
-use larkspur_grid::{CELL_BYTES, Side};
+use larkspur_grid::{Axis, CELL_BYTES, Shape};
 use larkspur_wire::{HEADERS_BYTES, Time};
 
 use super::Goal;
@@ -18,7 +18,8 @@ const UNIT_OVERHEAD_BYTES: usize = HEADERS_BYTES + 12;
 #[derive(Debug)]
 pub(super) struct DownlinkWindow {
     pacer: Pacer,
-    side: Side,
+    /// The size of the grid, as far as it is known.
+    pub shape: Shape,
     /// The size of the units that were reserved last.
     unit_bytes: usize,
     /// The units that were reserved, less the datagrams that have come.
@@ -26,8 +27,8 @@ pub(super) struct DownlinkWindow {
 }
 
 impl DownlinkWindow {
-    pub fn new(side: Side, bits_per_s: u64) -> Self {
-        Self { pacer: Pacer::new(bits_per_s), side, unit_bytes: 0, reserved_units: 0 }
+    pub fn new(shape: Shape, bits_per_s: u64) -> Self {
+        Self { pacer: Pacer::new(bits_per_s), shape, unit_bytes: 0, reserved_units: 0 }
     }
 
     pub fn set_rate(&mut self, bits_per_s: u64) {
@@ -47,7 +48,7 @@ impl DownlinkWindow {
     pub fn reserve(&mut self, now: Time, goal: Goal, units: usize) {
         let pair_bytes = match goal {
             Goal::Bare(_) => 2 * CELL_BYTES,
-            _ => self.side.proven_cells_bytes(2),
+            _ => self.shape.proven_cells_bytes(Axis::Column, 2),
         };
         self.unit_bytes = pair_bytes + UNIT_OVERHEAD_BYTES;
         self.reserved_units += units as isize;

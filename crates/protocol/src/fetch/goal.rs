@@ -2,7 +2,9 @@
 
 use std::ops::Range;
 
-use larkspur_grid::{Axis, CELL_BYTES, Context, Line, LineId, Manifest, page_count, pages_needed};
+use larkspur_grid::{
+    Axis, CELL_BYTES, Context, Line, LineId, Manifest, Shape, page_count, pages_needed,
+};
 use larkspur_wire::{Band, Cells, Fetch, Message};
 
 use crate::machine::{Op, Work};
@@ -55,25 +57,32 @@ impl Goal {
         matches!(self, Self::Across(_) | Self::Bare(LineId::Row(_)))
     }
 
-    /// How many units there are, and how many are enough.
-    pub fn units(self, context: &Context) -> (usize, usize) {
-        let side = context.side;
+    /// Whether enough of its units have holders. Too few rows of a tall grid are kept to rebuild a column.
+    pub fn has_holders(self, shape: Shape) -> bool {
+        shape.is_square() || !matches!(self, Self::Across(LineId::Column(_)))
+    }
+
+    /// How many units there are in a grid of this `shape`, and how many are enough.
+    pub fn units(self, shape: Shape) -> (usize, usize) {
         match self {
-            Self::Manifest => (page_count(side), pages_needed(side)),
-            Self::Line(_) | Self::Bare(_) => (side.half(), side.half() / 2),
-            Self::Across(_) => (side.get(), side.half()),
+            Self::Manifest => (page_count(shape), pages_needed(shape)),
+            Self::Line(line) | Self::Bare(line) => {
+                (shape.half(line.axis()), shape.half(line.axis()) / 2)
+            }
+            Self::Across(line) => (shape.cells(line.axis()), shape.half(line.axis())),
         }
     }
 
     /// The units that nobody need send, because they lie in rows that the blob leaves empty.
     pub fn zero_units(self, manifest: &Manifest) -> Range<usize> {
         let (used, half) = (manifest.layout().used_rows(), manifest.context().side.half());
-        let is_empty = |row: LineId| (used..half).contains(&row.index().into());
+        let data_rows = manifest.shape().data_rows();
+        let is_empty = |row: LineId| (used..data_rows).contains(&row.index().into());
         match self {
             Self::Line(LineId::Column(_)) | Self::Bare(LineId::Column(_)) => {
-                used.div_ceil(2)..half / 2
+                used.div_ceil(2)..data_rows / 2
             }
-            Self::Across(LineId::Column(_)) => used..half,
+            Self::Across(LineId::Column(_)) => used..data_rows,
             Self::Line(row) | Self::Bare(row) if is_empty(row) => 0..half / 2,
             Self::Across(row) if is_empty(row) => 0..half,
             _ => 0..0,
@@ -127,9 +136,8 @@ impl Goal {
         units: impl Iterator<Item = (u16, &'a [u8])>,
         work: &mut Work,
     ) -> larkspur_grid::Result<Line> {
-        let side = manifest.context().side;
-        work.add(Op::Decode, side.half() * CELL_BYTES);
-        work.add(Op::BuildLine, side.get());
+        work.add(Op::Decode, manifest.shape().half_bytes(line.axis()));
+        work.add(Op::BuildLine, manifest.shape().cells(line.axis()));
         let pairs = units.map(|(unit, pair)| (unit, pair.split_at(CELL_BYTES)));
         if matches!(self, Self::Across(_)) {
             let is_first = line.index().is_multiple_of(2);

@@ -16,8 +16,7 @@ struct Search {
 
 impl Search {
     fn new() -> Self {
-        let context =
-            Context { chain: [0; 32], slot: 0, randomness: [0; 32], side: Side::FULL, bands: 128 };
+        let context = Context { bands: 128, ..Context::square([0; 32], 0, [0; 32], Side::FULL) };
         let subject = Subject { context, builder: PublicKey([0; 32]), header: None };
         let mut fetcher = Fetcher::new(subject, 10_000_000, 0);
         let bands = Band::all(&context, Axis::Row).flat_map(|band| [band; 20]);
@@ -58,8 +57,7 @@ fn a_goal_that_nobody_serves_is_only_probed_until_a_unit_comes() {
 
 #[test]
 fn a_pair_with_a_wrong_byte_anywhere_is_not_taken() {
-    let context =
-        Context { chain: [0; 32], slot: 7, randomness: [0; 32], side: Side::MIN, bands: 1 };
+    let context = Context::square([0; 32], 7, [0; 32], Side::MIN);
     let blob: Vec<_> = (0..context.side.capacity_bytes()).map(|at| (at % 251) as u8).collect();
     let (grid, keys) = (Grid::commit(context, &blob).unwrap(), SecretKey::from_seed(&[1; 32]));
     let header = Header::sign(&keys, &context, *grid.manifest().commitment());

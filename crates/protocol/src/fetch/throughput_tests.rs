@@ -15,8 +15,7 @@ use crate::tuning::blobs::DOWNLINK_SHARE;
 use crate::tuning::fetch::STAKE_FOR_BLOB;
 use crate::tuning::ms;
 
-const CONTEXT: Context =
-    Context { chain: [0; 32], slot: 0, randomness: [0; 32], side: Side::FULL, bands: 128 };
+const CONTEXT: Context = Context { bands: 128, ..Context::square([0; 32], 0, [0; 32], Side::FULL) };
 const DOWN_BITS_PER_S: f64 = 50e6;
 /// The time on that link of a proven pair, with all its headers.
 const PAIR_TIME: Duration = Duration::from_micros(214);

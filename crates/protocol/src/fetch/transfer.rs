@@ -9,7 +9,7 @@
 
 use std::ops::Range;
 
-use larkspur_grid::{CELL_BYTES, Context, Manifest};
+use larkspur_grid::{CELL_BYTES, Context, Manifest, Shape};
 use larkspur_wire::{REQUEST_DATAGRAMS_MAX, Time, Validator};
 
 use super::source::{SourceHistory, SourceId, Sources};
@@ -71,7 +71,7 @@ impl Transfer {
     /// A transfer that has nothing yet. `offset` spreads different askers over the lines that cross
     /// `goal`.
     pub fn new(goal: Goal, context: &Context, manifest: Option<&Manifest>, offset: u16) -> Self {
-        let (count, enough) = goal.units(context);
+        let (count, enough) = goal.units(context.side.square());
         let cursor = if goal.is_scattered() { offset % count as u16 } else { 0 };
         let mut transfer = Self {
             goal,
@@ -92,8 +92,16 @@ impl Transfer {
         transfer
     }
 
+    /// Takes the grid's size, for which the least stood in until it was known. Nothing may have come yet.
+    pub fn reshape(&mut self, shape: Shape) {
+        let (count, enough) = self.goal.units(shape);
+        self.units.resize(count, Unit::Wanted);
+        (self.needed, self.lacking) = (enough, enough);
+    }
+
     /// Counts the units that `manifest` shows to be zeros. Nothing else may have come yet.
     pub fn fill_in_zeros(&mut self, manifest: &Manifest) {
+        self.reshape(manifest.shape());
         let zeros = self.goal.zero_units(manifest);
         self.needed -= zeros.len();
         self.lacking = self.needed;

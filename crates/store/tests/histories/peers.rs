@@ -127,7 +127,7 @@ impl World<'_> {
 /// What a holder sends to a custodian of `band`.
 fn parcel(blob: &Fixtures, band: Band) -> Vec<Message> {
     let side = blob.layout.side();
-    let pages = (0..pages_needed(side)).map(|it| blob.page(it, Hop::ToAsker));
+    let pages = (0..pages_needed(side.square())).map(|it| blob.page(it, Hop::ToAsker));
     let pairs = |line| (0..side.half() as u16).step_by(2).map(move |it| blob.cells(line, it, 2));
     pages.chain(band.lines().flat_map(pairs)).collect()
 }

@@ -14,7 +14,7 @@ const NAME: &str = "0000000001.columns";
 
 fn band_of(side: Side, slot: u64, axis: Axis) -> Custody {
     let context =
-        Context { chain: [1; 32], slot, randomness: [2; 32], side, bands: side.get() as u16 / 4 };
+        Context { bands: side.get() as u16 / 4, ..Context::square([1; 32], slot, [2; 32], side) };
     let grid = Grid::commit(context, &blob(slot, side.capacity_bytes())).unwrap();
     let manifest = grid.manifest().clone();
     let header = Header::sign(&SecretKey::from_seed(&[3; 32]), &context, *manifest.commitment());

@@ -95,7 +95,7 @@ fn mostly_empty(bands: u16) -> Custody {
 
 fn every_column(side: u16, bands: u16, length: usize) -> Custody {
     let (indexes, side) = (0..side, Side::new(side.into()).unwrap());
-    let context = Context { chain: [1; 32], slot: 1, randomness: [2; 32], side, bands };
+    let context = Context { bands, ..Context::square([1; 32], 1, [2; 32], side) };
     let grid = Grid::commit(context, &blob(1, length)).unwrap();
     let manifest = grid.manifest().clone();
     let header = Header::sign(&SecretKey::from_seed(&[3; 32]), &context, *manifest.commitment());

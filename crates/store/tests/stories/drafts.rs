@@ -11,7 +11,7 @@ use crate::{blob, open};
 
 /// Every column of a full blob of `slot`. Each `seed` gives another blob.
 pub fn columns(side: Side, slot: u64, seed: u64) -> Custody {
-    let context = Context { chain: [1; 32], slot, randomness: [2; 32], side, bands: 4 };
+    let context = Context { bands: 4, ..Context::square([1; 32], slot, [2; 32], side) };
     let length = side.half() * side.half() * CELL_BYTES;
     let grid = Grid::commit(context, &blob(seed, length)).unwrap();
     let manifest = grid.manifest().clone();

@@ -143,6 +143,7 @@ impl TestNet {
         let sets = vec![Arc::new(ValidatorSet::new(0, (0..NODES).map(identity)).unwrap())];
         let (nodes, side) = (NODES as u32, Side::MIN);
         let network = Network {
+            blob_bytes: None,
             timing: Timing::DEFAULT,
             chain: [0; 32],
             side,

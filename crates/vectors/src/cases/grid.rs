@@ -1,6 +1,6 @@
 //! Cases for the code and the grid.
 
-use larkspur_grid::{Axis, Commitment, Grid, LineId, PAGE_SHARD_BYTES, Pages, code, extend};
+use larkspur_grid::{Axis, Commitment, Grid, LineId, Pages, code, extend};
 use serde_json::{Value, json};
 
 use super::{BUILDER, CONTEXT, Slot, context_json, flipped, public_of, with_manifest};
@@ -77,7 +77,7 @@ pub fn header() -> Plan {
 pub fn manifest() -> Plan {
     let slot = Slot::new();
     let (commitment, all) = (slot.header.commitment, Pages::new(slot.grid.manifest()));
-    let page = |index| all.page(index)[..PAGE_SHARD_BYTES].to_vec();
+    let page = |index| all.page(index)[..1024].to_vec();
     let encoded = commitment.to_bytes();
     let pages = indexed(&[63, 7], page);
     let mut plan =

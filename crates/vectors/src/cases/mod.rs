@@ -15,8 +15,7 @@ use serde_json::{Value, json};
 
 use crate::input::{hex, noise};
 
-const CONTEXT: Context =
-    Context { chain: [0xc1; 32], slot: 0x0129, randomness: [0x7a; 32], side: Side::MIN, bands: 1 };
+const CONTEXT: Context = Context::square([0xc1; 32], 0x0129, [0x7a; 32], Side::MIN);
 
 /// The validators' numbers. They have gaps, and the last does not fit a signed integer.
 const NUMBERS: [u32; 9] = [0, 1, 2, 5, 8, 13, 21, 70_000, 1 << 31];

@@ -23,7 +23,7 @@ pub(super) fn is_quiet(schedule: &Schedule, now: Time) -> bool {
 /// The least rate at which those reads keep up with a full blob in every slot.
 pub fn read_mbit_min(network: &Network) -> f64 {
     let time = network.timing.slot() - quiet_time(network.timing);
-    (OVERHEAD * 8e-6 * network.side.capacity_bytes() as f64 / time.as_secs_f64()).ceil()
+    (OVERHEAD * 8e-6 * network.capacity() as f64 / time.as_secs_f64()).ceil()
 }
 
 #[cfg(test)]

@@ -46,7 +46,7 @@ impl<C: Custodians> Cached<C> {
     pub fn new(custodians: C, network: &Network) -> Self {
         Self {
             custodians,
-            bytes_max: BLOBS_KEPT as usize * network.side.capacity_bytes(),
+            bytes_max: BLOBS_KEPT as usize * network.capacity(),
             age_max: BLOBS_KEPT * network.timing.slot(),
             reads: Mutex::default(),
             running: SharedWork::default(),

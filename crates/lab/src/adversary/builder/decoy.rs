@@ -74,7 +74,8 @@ impl Decoy {
         let (slot, context) = (self.info.slot, self.info.context(&env.network()));
         let custodians = env.custodians(&context, &self.info.validators);
         let coded = Pages::new(publication.grid.manifest());
-        let count = page_count(context.side).min(pages_needed(context.side) * 5 / 4 + 2);
+        let shape = publication.grid.manifest().shape();
+        let count = page_count(shape).min(pages_needed(shape) * 5 / 4 + 2);
         for band in Band::all(&context, Axis::Column) {
             let mut relays = custodians.all(band).to_vec();
             if relays.iter().any(|peer| self.victims.contains(&peer.0)) {

@@ -5,7 +5,7 @@
 //! fingerprints can tell from the real ones. It takes parity columns first: fingerprints are
 //! published for the data columns, so that way every untouched column still passes.
 
-use larkspur_grid::{CELL_BYTES, Cells, Column, Context, Grid, Position, Row, Side, code, extend};
+use larkspur_grid::{CELL_BYTES, Cells, Column, Context, Grid, Position, Row, Shape, code, extend};
 
 use crate::rng::SeededRng;
 use crate::scenario::{BuilderPlan, Forgery};
@@ -16,7 +16,7 @@ pub(super) fn forge(context: Context, blob: &[u8], plan: &BuilderPlan, mut rng: 
     let mut cells = extend(side, blob).expect("the blob fits");
     let columns = (plan.forgery == Forgery::RowTrees).then(|| cells.clone());
     match plan.forgery {
-        Forgery::Columns if plan.cells > side.half() => {
+        Forgery::Columns if plan.cells > cells.shape().data_rows() => {
             swap_columns(&mut cells, plan.cells, side.used_rows(blob.len()), &mut rng);
         }
         _ => scatter(&mut cells, plan.cells, &mut rng),
@@ -31,39 +31,41 @@ pub(super) fn forge(context: Context, blob: &[u8], plan: &BuilderPlan, mut rng: 
 /// Commits to the grid of `blob`, with the last cell of each of `columns` changed.
 pub(super) fn spoil(context: Context, blob: &[u8], columns: &[u16]) -> Grid {
     let mut cells = extend(context.side, blob).expect("the blob fits");
+    let last_row = cells.shape().height() - 1;
     for &column in columns {
-        add(&mut cells, context.side.get() - 1, column.into(), &[1; CELL_BYTES]);
+        add(&mut cells, last_row, column.into(), &[1; CELL_BYTES]);
     }
     Grid::commit_cells(context, blob.len(), cells).expect("the blob fits")
 }
 
 fn scatter(cells: &mut Cells, count: usize, rng: &mut SeededRng) {
-    let side = cells.side().get();
-    for place in rng.choose((0..side * side).collect(), count) {
+    let side = cells.shape().side().get();
+    for place in rng.choose((0..side * cells.shape().height()).collect(), count) {
         add(cells, place / side, place % side, &noise(rng));
     }
 }
 
 /// Two codewords differ in at least half of their cells and one more.
 fn swap_columns(cells: &mut Cells, count: usize, used_rows: usize, rng: &mut SeededRng) {
-    let (side, half) = (cells.side(), cells.side().half());
+    let (shape, side) = (cells.shape(), cells.shape().side());
+    let (half, data_rows) = (side.half(), shape.data_rows());
     let mut columns = rng.choose((half..side.get()).collect(), half);
     columns.extend(rng.choose((0..half).collect(), half));
-    columns.truncate(count / (half + 1));
+    columns.truncate(count / (data_rows + 1));
     for (turn, &column) in columns.iter().enumerate() {
         let changed = (count + turn) / columns.len();
-        let rows = rng.choose((0..used_rows).collect(), changed - half);
-        for (row, change) in codeword(side, &rows, rng).chunks(CELL_BYTES).enumerate() {
+        let rows = rng.choose((0..used_rows).collect(), changed - data_rows);
+        for (row, change) in codeword(shape, &rows, rng).chunks(CELL_BYTES).enumerate() {
             add(cells, row, column, change);
         }
     }
 }
 
 /// A column whose data is noise in `rows`, and zero elsewhere.
-fn codeword(side: Side, rows: &[usize], rng: &mut SeededRng) -> Vec<u8> {
-    let mut data = vec![[0; CELL_BYTES]; side.half()];
+fn codeword(shape: Shape, rows: &[usize], rng: &mut SeededRng) -> Vec<u8> {
+    let mut data = vec![[0; CELL_BYTES]; shape.data_rows()];
     rows.iter().for_each(|&row| data[row] = noise(rng));
-    code::encode(side.half(), CELL_BYTES, data.as_flattened(), 0..side.get())
+    code::encode(shape.data_rows(), CELL_BYTES, data.as_flattened(), 0..shape.height())
 }
 
 fn noise(rng: &mut SeededRng) -> [u8; CELL_BYTES] {

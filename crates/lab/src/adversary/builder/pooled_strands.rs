@@ -38,7 +38,10 @@ impl PooledStrands {
         let (blob, side) = (population.blob(context.slot), context.side);
         let inverted = |blob: &[u8]| blob.iter().map(|byte| !byte).collect::<Vec<u8>>();
         let whole = |blob: &[u8]| {
-            (Grid::commit(context, blob).expect("the blob fits"), Reserve::of(side, Vec::new()))
+            (
+                Grid::commit(context, blob).expect("the blob fits"),
+                Reserve::of(context.tallest(), Vec::new()),
+            )
         };
         let withheld = |blob: Vec<u8>| {
             let reserve = reserve_of(population, &context, custodians);
@@ -47,7 +50,7 @@ impl PooledStrands {
         let (grid, reserve) = match population.scenario().builder_plan(context.slot).tactic {
             Tactic::WholeBlob => whole(&blob),
             Tactic::OtherStrands => {
-                whole(&inverted(&population.blob_range(context.slot, 0, side.capacity_bytes())))
+                whole(&inverted(&population.blob_range(context.slot, 0, context.capacity)))
             }
             Tactic::Decoy => withheld(inverted(&blob)),
             _ => withheld(blob),
@@ -57,7 +60,7 @@ impl PooledStrands {
             band.lines().all(|line| reserve.has_released(line))
         };
         let is_kept = |&row: &u16| !reserve.has_released(LineId::new(Axis::Row, row));
-        let kept_row = (0..side.half() as u16).rfind(is_kept).unwrap_or_default();
+        let kept_row = (0..context.tallest().data_rows() as u16).rfind(is_kept).unwrap_or_default();
         Arc::new(Self {
             strands: sign_strands(builder_keys, &grid, 0..BandSender::batches(&grid).end),
             released: (0..side.get() / usize::from(lane_width(side))).map(is_released).collect(),

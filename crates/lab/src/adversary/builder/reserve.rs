@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use fixedbitset::FixedBitSet;
-use larkspur_grid::{Axis, Column, Context, LineId, Position, Row, Side};
+use larkspur_grid::{Axis, Column, Context, LineId, Position, Row, Shape};
 use larkspur_protocol::Custodians;
 use larkspur_wire::Band;
 
@@ -18,7 +18,7 @@ use crate::scenario::Pattern;
 
 #[derive(Clone)]
 pub(super) struct Reserve {
-    side: Side,
+    shape: Shape,
     cells: FixedBitSet,
     /// How many withheld cells each row has, and each column.
     counts: [Vec<usize>; 2],
@@ -29,9 +29,10 @@ pub(super) struct Reserve {
 impl Reserve {
     /// What the builder of a slot keeps back, by the scenario's pattern.
     pub fn planned(population: &Population, context: &Context, custodians: &Custodians) -> Self {
-        let (plan, side) = (population.scenario().builder_plan(context.slot), context.side);
+        let (plan, shape) = (population.scenario().builder_plan(context.slot), context.tallest());
+        let height = shape.height();
         let mut rng = population.rng("withheld", context.slot);
-        let mut rows = |count| rng.choose((0..side.get() as u16).collect(), count);
+        let mut rows = |count| rng.choose((0..height as u16).collect(), count);
         let columns = withheld_columns(population, context, custodians);
         let crossings = |rows: Vec<u16>| -> Vec<Position> {
             let in_row =
@@ -39,36 +40,36 @@ impl Reserve {
             rows.into_iter().flat_map(in_row).collect()
         };
         let cells = match plan.pattern {
-            Pattern::Square => crossings(rows(columns.len())),
-            Pattern::Rows => crossings(rows(lines_withheld(side, plan.share))),
-            Pattern::Columns => crossings(rows(side.get())),
+            Pattern::Square => crossings(rows(lines_withheld(height, plan.share.sqrt()))),
+            Pattern::Rows => crossings(rows(lines_withheld(height, plan.share))),
+            Pattern::Columns => crossings(rows(height)),
             Pattern::Random => {
-                let all = side.get().pow(2);
-                let least = all + 1 - side.half().pow(2);
+                let all = shape.side().get() * height;
+                let least = all + 1 - all / 4;
                 let count = (plan.share * all as f64).ceil() as usize;
-                let everything = crossings(rows(side.get()));
+                let everything = crossings(rows(height));
                 rng.choose(everything, if plan.share == 0.0 { least } else { count })
             }
         };
-        Self::of(side, cells)
+        Self::of(shape, cells)
     }
 
     /// What stays hidden if all but `cells`, which are distinct, is released.
-    pub fn of(side: Side, cells: Vec<Position>) -> Self {
+    pub fn of(shape: Shape, cells: Vec<Position>) -> Self {
         let mut reserve = Self {
-            side,
-            cells: FixedBitSet::with_capacity(side.get().pow(2)),
-            counts: [vec![0; side.get()], vec![0; side.get()]],
+            shape,
+            cells: FixedBitSet::with_capacity(shape.side().get() * shape.height()),
+            counts: [Axis::Row, Axis::Column].map(|axis| vec![0; shape.lines(axis)]),
             is_spent: false,
         };
         for cell in cells {
             reserve.cells.insert(reserve.place(cell));
             lines_through(cell).into_iter().for_each(|line| *reserve.count_mut(line) += 1);
         }
-        let lines = |axis| (0..side.get() as u16).map(move |index| LineId::new(axis, index));
+        let lines = |axis| (0..shape.lines(axis) as u16).map(move |index| LineId::new(axis, index));
         let all = lines(Axis::Row).chain(lines(Axis::Column));
-        let decodable = all.filter(|&line| reserve.count(line) <= side.half());
-        reserve.lose(decodable.flat_map(|line| cells_of(side, line)).collect());
+        let decodable = all.filter(|&line| reserve.count(line) <= shape.half(line.axis()));
+        reserve.lose(decodable.flat_map(|line| cells_of(shape, line)).collect());
         reserve
     }
 
@@ -105,15 +106,15 @@ impl Reserve {
             self.cells.remove(self.place(cell));
             for line in lines_through(cell) {
                 *self.count_mut(line) -= 1;
-                if self.count(line) == self.side.half() {
-                    cells.extend(cells_of(self.side, line));
+                if self.count(line) == self.shape.half(line.axis()) {
+                    cells.extend(cells_of(self.shape, line));
                 }
             }
         }
     }
 
     fn place(&self, cell: Position) -> usize {
-        usize::from(cell.row.0) * self.side.get() + usize::from(cell.column.0)
+        usize::from(cell.row.0) * self.shape.side().get() + usize::from(cell.column.0)
     }
 
     fn count(&self, line: LineId) -> usize {
@@ -135,8 +136,8 @@ pub(in crate::adversary) fn withheld_columns(
 ) -> Vec<Column> {
     let (plan, side) = (population.scenario().builder_plan(context.slot), context.side);
     let count = match plan.pattern {
-        Pattern::Square => lines_withheld(side, plan.share.sqrt()),
-        Pattern::Columns => lines_withheld(side, plan.share)
+        Pattern::Square => lines_withheld(side.get(), plan.share.sqrt()),
+        Pattern::Columns => lines_withheld(side.get(), plan.share)
             .next_multiple_of(Band::width(context, Axis::Column).into()),
         Pattern::Rows | Pattern::Random => side.get(),
     };
@@ -158,20 +159,22 @@ pub(in crate::adversary) fn withheld_columns(
     lines.take(count).map(|line| Column(line.index())).collect()
 }
 
-fn lines_withheld(side: Side, share: f64) -> usize {
-    if share == 0.0 { side.half() + 1 } else { (share * side.get() as f64).ceil() as usize }
+fn lines_withheld(lines: usize, share: f64) -> usize {
+    if share == 0.0 { lines / 2 + 1 } else { (share * lines as f64).ceil() as usize }
 }
 
 fn lines_through(cell: Position) -> [LineId; 2] {
     [LineId::Row(cell.row), LineId::Column(cell.column)]
 }
 
-pub(super) fn cells_of(side: Side, line: LineId) -> impl Iterator<Item = Position> {
-    (0..side.get() as u16).map(move |index| line.position(index))
+pub(super) fn cells_of(shape: Shape, line: LineId) -> impl Iterator<Item = Position> {
+    (0..shape.cells(line.axis()) as u16).map(move |index| line.position(index))
 }
 
 #[cfg(test)]
 mod tests {
+    use larkspur_grid::Side;
+
     use super::*;
 
     fn cell(row: u16, column: u16) -> Position {
@@ -180,7 +183,7 @@ mod tests {
 
     fn square(length: u16) -> Reserve {
         let row = |row| (0..length).map(move |column| cell(row, column));
-        Reserve::of(Side::MIN, (0..length).flat_map(row).collect())
+        Reserve::of(Side::MIN.square(), (0..length).flat_map(row).collect())
     }
 
     #[test]
@@ -199,7 +202,8 @@ mod tests {
     #[test]
     fn a_larger_square_gives_up_lines_until_the_next_would_be_the_last() {
         let (mut reserve, column) = (square(11), |index| LineId::Column(Column(index)));
-        let given = (0..11).filter(|&it| reserve.release(cells_of(Side::MIN, column(it)))).count();
+        let given =
+            (0..11).filter(|&it| reserve.release(cells_of(Side::MIN.square(), column(it)))).count();
         assert_eq!(given, 2);
         assert!(reserve.has_released(column(1)) && !reserve.has_released(column(2)));
     }

@@ -40,7 +40,7 @@ impl BuilderStrategy for WholeBlob {
     fn computed(&mut self, env: &mut Env, _: &mut Builder, result: Computed) {
         let Ok(publication) = result.take::<Publication>() else { return };
         let (slot, coded) = (self.info.slot, Pages::new(publication.grid.manifest()));
-        for index in 0..page_count(env.network().side) as u16 {
+        for index in 0..page_count(publication.grid.manifest().shape()) as u16 {
             // A page that is marked as asked for is not relayed.
             let page =
                 Page::new(Hop::ToAsker, slot, index, &publication.header, &coded.page(index));

@@ -179,13 +179,13 @@ impl Withholding {
         let Some(Stock { reserve, .. }) = self.stock.as_mut().filter(|_| is_open) else { return };
         let Leak { victim, line, first, count } = leak;
         let context = self.info.context(&env.network());
-        let (side, band) = (context.side, Band::of_line(&context, line));
+        let (shape, band) = (context.tallest(), Band::of_line(&context, line));
         // The last band before the half would leave nothing to spare for the victim's other cells.
         let gives_band = self.plan.tactic == Tactic::AskedLines
             && self.delivered.len() + 1 < usize::from(context.bands / 2)
-            && reserve.release(band.lines().flat_map(|line| cells_of(side, line)));
+            && reserve.release(band.lines().flat_map(|line| cells_of(shape, line)));
         // A download is all or nothing, so a column that is begun is counted as gone.
-        if count > 1 && !reserve.release(cells_of(side, line)) {
+        if count > 1 && !reserve.release(cells_of(shape, line)) {
             return;
         }
         let width = count.min(2);
@@ -235,7 +235,7 @@ pub(super) fn reserve_of(
     custodians: &Custodians,
 ) -> Reserve {
     match population.scenario().builder_plan(context.slot).behaviour {
-        BuilderBehaviour::BadEncoding => Reserve::of(context.side, Vec::new()),
+        BuilderBehaviour::BadEncoding => Reserve::of(context.tallest(), Vec::new()),
         _ => Reserve::planned(population, context, custodians),
     }
 }
@@ -250,7 +250,7 @@ pub(super) fn commit(
     blob: Bytes,
     reserve: &Reserve,
 ) -> (Bytes, Grid) {
-    let lacking = if reserve.is_empty() { 0 } else { context.side.capacity_bytes() - blob.len() };
+    let lacking = if reserve.is_empty() { 0 } else { context.capacity - blob.len() };
     let padding = population.blob_range(context.slot, blob.len(), lacking);
     let blob = Bytes::from([&blob, &padding[..]].concat());
     let plan = population.scenario().builder_plan(context.slot);
@@ -287,7 +287,7 @@ impl BuilderStrategy for Withholding {
 
     fn receive(&mut self, env: &mut Env, honest: &mut Builder, from: Party, message: Message) {
         let is_colluder = matches!(from, Party::Peer(peer) if !self.population.is_honest(peer.0));
-        match Leak::decode(&message, env.network().side).filter(|_| is_colluder) {
+        match Leak::decode(&message, env.network().tallest()).filter(|_| is_colluder) {
             Some(leak) => self.leaked(env, leak),
             None => honest.receive(env, from, message),
         }
@@ -318,6 +318,7 @@ impl BuilderStrategy for Withholding {
 
 /// About how much it takes to give one node each of these whole bands, with all the headers.
 fn stock_bits(env: &Env, bands: &[Band]) -> f64 {
-    let cells = bands.iter().flat_map(|band| band.lines()).count() * env.network().side.half();
+    let cells =
+        bands.iter().flat_map(|band| band.lines()).count() * env.network().tallest().data_rows();
     1.3 * (8 * CELL_BYTES * cells) as f64
 }

@@ -5,7 +5,7 @@
 //! out under the index of the real one, in the hope of being taken for it.
 
 use bytes::Bytes;
-use larkspur_grid::{Axis, CELL_BYTES, LineId, page_count};
+use larkspur_grid::{Axis, CELL_BYTES, LineId, Shape, page_count};
 use larkspur_protocol::{Custody, Party};
 use larkspur_wire::{Cells, Fetch, Hop, Message, Page, Piece, Poll};
 
@@ -95,10 +95,12 @@ impl Corrupt {
         count: u8,
     ) -> Message {
         self.columns = attacker.current.columns.clone().or(self.columns.take());
-        let (side, rng) = (attacker.env.network().side, &mut attacker.memory.rng);
+        let length = attacker.memory.population.blob_len(slot);
+        let (shape, rng) =
+            (Shape::new(attacker.env.network().side, length), &mut attacker.memory.rng);
         let proven = match self.columns.as_ref().filter(|_| rng.chance(0.5)) {
             Some(held) => rng.pick(&held.lines).prove(first ^ 2, count.into()),
-            None => vec![rng.bits() as u8; side.proven_cells_bytes(count.into())],
+            None => vec![rng.bits() as u8; shape.proven_cells_bytes(line.axis(), count.into())],
         };
         Message::Cells(Cells { slot, line, first, count, proven: Bytes::from(proven) })
     }
@@ -121,7 +123,8 @@ impl Corrupt {
         let Some(real) = self.page.as_ref().map(|it| it.with_hop(Hop::ToAsker)) else {
             return Vec::new();
         };
-        let (pages, rng) = (page_count(attacker.env.network().side), &mut attacker.memory.rng);
+        let shape = real.header().commitment.shape(attacker.env.network().side);
+        let (pages, rng) = (page_count(shape), &mut attacker.memory.rng);
         let fake = |_| {
             let index = rng.below(pages as u64) as u16;
             fake_page(rng, &real, index)

@@ -250,7 +250,7 @@ fn supply_blobs(
     handle: &Handle<dyn Machine>,
 ) {
     // A builder that has been up for a while has its memory. A virtual machine is slow to give it.
-    black_box(vec![1_u8; BUILDER_BLOBS_OF_MEMORY * population.network().side.capacity_bytes()]);
+    black_box(vec![1_u8; BUILDER_BLOBS_OF_MEMORY * population.network().capacity()]);
     let now = clock.now();
     let slots =
         (population.slot_at(now)..).take_while(|&slot| population.scenario().has_slot(slot));

@@ -29,7 +29,7 @@ pub(super) fn check_room(population: &Population, nodes: usize) -> Result<()> {
 fn node_mib(population: &Population) -> u64 {
     let Network { side, band_custodians, .. } = population.network();
     let bands = column_bands(side, population.nodes(), band_custodians);
-    let columns_bytes = 4 * side.capacity_bytes() / usize::from(bands);
+    let columns_bytes = 4 * population.network().capacity() / usize::from(bands);
     (3 + side.get() / 40 + ((4 * columns_bytes) >> 20)) as u64
 }
 

@@ -86,7 +86,7 @@ pub(super) fn check_buffers(network: &Network, link: &Link) -> Finding {
 }
 
 fn judge_buffer(network: &Network, link: &Link, bytes: usize) -> Finding {
-    let share_of_full_size = network.side.capacity_bytes() as f64 / f64::from(32 << 20);
+    let share_of_full_size = network.capacity() as f64 / f64::from(32 << 20);
     let down_mbit = link.down_mbit.max(network.member_down_mbit.into());
     let mbit = down_mbit.min(STREAM_MBIT_MAX * share_of_full_size);
     let lasts_ms = 8.0 * bytes as f64 / BOOKKEEPING / mbit / 1e3;

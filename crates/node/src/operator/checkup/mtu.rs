@@ -20,7 +20,7 @@ const PAGE_OVERHEAD_BYTES: usize = 21 + 8;
 
 /// The length of a datagram that brings a page, and with it a header.
 pub(super) fn page_datagram_bytes(side: Side) -> usize {
-    PAGE_OVERHEAD_BYTES + Header::BYTES + proven_page_bytes(side)
+    PAGE_OVERHEAD_BYTES + Header::BYTES + proven_page_bytes(side.square())
 }
 
 /// The two findings from which [`Check::Mtu`] follows: that of the probes, and that of what has arrived.

@@ -18,7 +18,7 @@ const PIECE_FIELDS_BYTES: usize = 11;
 
 /// The longest datagram of a slot on a grid of this `side`: a seed, or on the smallest grids a page or a piece.
 fn longest_datagram(side: Side) -> usize {
-    let context = Context { chain: [0; 32], slot: 0, randomness: [0; 32], side, bands: 1 };
+    let context = Context::square([0; 32], 0, [0; 32], side);
     let layout = seeding::layout(&context, 1).expect("every grid has a row");
     let seed = SEED_FIELDS_BYTES + SeedShape::of(&layout).shard_bytes;
     let piece = PIECE_FIELDS_BYTES + StrandProof::BYTES + layout.proven_piece_bytes();

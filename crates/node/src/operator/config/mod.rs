@@ -250,6 +250,7 @@ impl Config {
     fn validate(&self) -> Result<(), InvalidSetting> {
         let (Self { link, gateway, .. }, net) = (self, Network::from(self.network));
         let (is_rate, rate) = (|mbit| (0.1..=1e6).contains(&mbit), "must be from 0.1 to 1000000");
+        let blob_bytes = net.side.capacity_bytes()..=net.side.tallest_capacity_bytes();
         let samples_max = net.side.get().pow(2) as u32 / 2;
         if gateway.enabled || self.validator.is_none() {
             self.put_patience()?;
@@ -265,6 +266,12 @@ impl Config {
                 self.custody_s.is_none() || net.timing.custody() == Timing::DEFAULT.custody(),
                 "custody_s",
                 "must be left out: it would cut short what `network.custody_s` promises",
+            ),
+            (
+                net.blob_bytes.is_none_or(|bytes| blob_bytes.contains(&(bytes as usize))),
+                "network.blob_mib",
+                "must be from what a square of `network.grid` holds to twice `network.grid`, and at most \
+                 1024. For shorter blobs, lower `network.grid`",
             ),
             (is_rate(link.up_mbit), "link.up_mbit", rate),
             (is_rate(link.down_mbit), "link.down_mbit", rate),

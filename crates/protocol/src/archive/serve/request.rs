@@ -4,7 +4,7 @@
 
 use std::ops::Range;
 
-use larkspur_grid::{Axis, CELL_BYTES, LineId, Side, page_count};
+use larkspur_grid::{Axis, CELL_BYTES, LineId, Shape, page_count};
 use larkspur_wire::{Cells, Fetch, Message, Time};
 
 use super::BandCache;
@@ -22,18 +22,23 @@ pub(in crate::archive) struct Request {
 }
 
 impl Request {
-    /// Checks that `message` asks for pages or cells that a grid of this `side` has.
-    pub fn new(side: Side, message: &Message) -> Result<Self, Dropped> {
+    /// Checks that `message` asks for pages or cells that the `tallest` grid has. What the slot's own
+    /// grid lacks is passed over later.
+    pub fn new(tallest: Shape, message: &Message) -> Result<Self, Dropped> {
         let paid = message.datagrams_paid();
         let request = match *message {
             Message::FetchPages { slot, first, .. } => {
-                let end = first.saturating_add(paid).min(page_count(side) as u16);
+                let end = first.saturating_add(paid).min(page_count(tallest) as u16);
                 Self { slot, cells: None, remaining: first..end }
             }
             Message::Fetch(fetch) => {
                 let pairs = fetch.pairs();
                 let lines_end = usize::from(fetch.line.index()) + usize::from(fetch.lines);
-                if fetch.count == 0 || pairs.end as usize > side.half() || lines_end > side.get() {
+                let axis = fetch.line.axis();
+                if fetch.count == 0
+                    || pairs.end as usize > tallest.half(axis)
+                    || lines_end > tallest.lines(axis)
+                {
                     return Err(Dropped::Malformed);
                 }
                 let (first, count) = (2 * pairs.start as u16, 2 * pairs.len() as u16);
@@ -74,6 +79,7 @@ impl Request {
                 true => bare_pair(env.now(), cache, slot, line, first)?,
                 false => cache.line(env.now(), slot, line)?.prove(first, 2),
             };
+            bytes.first()?;
             Some(Message::Cells(Cells { slot, line, first, count: 2, proven: bytes.into() }))
         })
     }
@@ -89,7 +95,8 @@ fn bare_pair(
 ) -> Option<Vec<u8>> {
     let mut pair = Vec::with_capacity(2 * CELL_BYTES);
     for at in [first, first + 1].map(|index| line.position(index)) {
-        pair.extend(cache.line(now, slot, LineId::Column(at.column))?.copy_cell(at.row.0));
+        let column = cache.line(now, slot, LineId::Column(at.column))?;
+        pair.extend(column.shape().contains(at).then(|| column.copy_cell(at.row.0))?);
     }
     Some(pair)
 }

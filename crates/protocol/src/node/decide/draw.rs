@@ -15,20 +15,24 @@ use larkspur_wire::Band;
 use rand::Rng;
 use rand::seq::{SliceRandom, index};
 
-/// Draws `count` cells of the grid of `context`, or all of them if it has no more.
-pub(super) fn samples(rng: &mut impl Rng, context: &Context, count: usize) -> Vec<Position> {
-    let side = context.side.get();
-    let count = count.min(side * side);
+/// Draws `count` cells of a grid of `context` that has this `height`, or all of them if it has no more.
+pub(super) fn samples(
+    rng: &mut impl Rng,
+    context: &Context,
+    height: usize,
+    count: usize,
+) -> Vec<Position> {
+    let count = count.min(context.side.get() * height);
     let mut bands: Vec<_> = Band::all(context, Axis::Column).collect();
     bands.shuffle(rng);
     let (each, left_over) = (count / bands.len(), count % bands.len());
     let mut samples = Vec::with_capacity(count);
     for (turn, band) in bands.into_iter().enumerate() {
-        let cells = side * usize::from(band.width);
+        let cells = height * usize::from(band.width);
         let drawn = index::sample(rng, cells, each + usize::from(turn < left_over));
         samples.extend(drawn.iter().map(|cell| Position {
-            row: Row((cell % side) as u16),
-            column: Column(band.index * band.width + (cell / side) as u16),
+            row: Row((cell % height) as u16),
+            column: Column(band.index * band.width + (cell / height) as u16),
         }));
     }
     assert_eq!(samples.len(), count);
@@ -50,9 +54,9 @@ mod tests {
     /// Many nodes' draws of `count` samples from a grid of 32x32 cells in so many `bands`.
     fn draws(bands: u16, count: usize) -> impl Iterator<Item = Vec<Position>> {
         let side = Side::new(32).unwrap();
-        let context = Context { chain: [0; 32], slot: 0, randomness: [0; 32], side, bands };
+        let context = Context { bands, ..Context::square([0; 32], 0, [0; 32], side) };
         let mut rng = ChaCha8Rng::seed_from_u64(1);
-        (0..DRAWS).map(move |_| samples(&mut rng, &context, count))
+        (0..DRAWS).map(move |_| samples(&mut rng, &context, 32, count))
     }
 
     #[test]
@@ -66,6 +70,14 @@ mod tests {
                 assert_eq!((0..bands).map(in_band).max(), Some(count.div_ceil(bands.into())));
             }
         }
+    }
+
+    #[test]
+    fn samples_range_over_the_whole_height() {
+        let context = Context { bands: 4, ..Context::square([0; 32], 0, [0; 32], Side::MIN) };
+        let drawn = samples(&mut ChaCha8Rng::seed_from_u64(1), &context, 48, usize::MAX);
+        let cell = |at: u16| Position { row: Row(at / 16), column: Column(at % 16) };
+        assert_eq!(BTreeSet::from_iter(drawn), (0..48 * 16).map(cell).collect());
     }
 
     #[test]

@@ -124,12 +124,13 @@ impl Distributor {
 
     /// Begins to distribute a page from the builder, which has verified.
     pub fn add_page(&mut self, env: &mut Env, slot: &SlotContext, page: &Page) {
-        if self.pages_taken < tasks_max(env, slot, page_count(slot.context.side)) {
+        let shape = page.header().commitment.shape(slot.context.side);
+        if self.pages_taken < tasks_max(env, slot, page_count(shape)) {
             self.pages_taken += 1;
             // The first pages suffice if everybody is honest. The rest can take their time only if
             // a large blob keeps the slot waiting anyway.
             let side = slot.context.side;
-            let slack = match usize::from(page.index()) < seeding::burst(pages_needed(side)) {
+            let slack = match usize::from(page.index()) < seeding::burst(pages_needed(shape)) {
                 true => PAGE_SLACK,
                 false => {
                     let used_rows = side.used_rows(page.header().commitment.length as usize);

@@ -36,10 +36,12 @@ impl PageVerifier {
         page: &Page,
     ) -> Result<bool, Dropped> {
         // Otherwise a flood of very short pages would cost a signature check each.
-        if page.proven().len() != proven_page_bytes(env.network().side) {
+        let header = page.header();
+        if page.proven().len() != proven_page_bytes(header.commitment.shape(slot.context.side))
+            || header.commitment.length as usize > slot.context.capacity
+        {
             return Err(Dropped::Malformed);
         }
-        let header = page.header();
         if let Some(outcome) = self.without_check(&header) {
             return outcome;
         }

@@ -36,7 +36,7 @@ pub(super) fn job(
         work.add(Op::ExtendStrand, columns * known.manifest.layout().column_bytes());
         columns *= 2;
     }
-    work.add(Op::BuildLine, columns * layout.side().get());
+    work.add(Op::BuildLine, columns * layout.shape().height());
 
     let pieces = |lane: &LaneChunks| lane.chunks().iter().map(|(_, it)| it.clone()).collect();
     let lanes: Vec<Vec<Chunk>> = lanes.iter().map(pieces).collect();

@@ -59,13 +59,13 @@ impl Fixtures {
 
     /// A page. The index wraps round.
     pub fn page(&self, index: usize, hop: Hop) -> Message {
-        let index = (index % page_count(self.layout.side())) as u16;
+        let index = (index % page_count(self.layout.shape())) as u16;
         Message::Page(Page::new(hop, self.slot, index, &self.header, &self.pages.page(index)))
     }
 
     /// Just enough pages for the manifest.
     pub fn manifest(&self) -> impl Iterator<Item = Message> {
-        (0..pages_needed(self.layout.side())).map(|index| self.page(index, Hop::ToMate))
+        (0..pages_needed(self.layout.shape())).map(|index| self.page(index, Hop::ToMate))
     }
 
     /// The piece of a strand for a band of one lane. The index wraps round.

@@ -42,6 +42,7 @@ impl Population {
     pub fn with(addresses: Vec<SocketAddr>, make_keys: fn([u8; 32]) -> Arc<dyn Keys>) -> Self {
         let builder = addresses.len() - 1;
         let network = Network {
+            blob_bytes: None,
             timing: Timing::DEFAULT,
             chain: [1; 32],
             side: Side::MIN,
@@ -95,7 +96,10 @@ impl Population {
         // The slot's own context would cost a draw of its committee, and stories ask for thousands.
         let (Network { chain, side, .. }, validators) = (self.network, self.chain.validators(slot));
         let randomness = DevChain::randomness(&self.chain.seed, slot);
-        Context { chain, slot, randomness, side, bands: self.network.bands(validators) }
+        Context {
+            bands: self.network.bands(validators),
+            ..Context::square(chain, slot, randomness, side)
+        }
     }
 
     pub fn committee(&self, slot: u64) -> Vec<Who> {

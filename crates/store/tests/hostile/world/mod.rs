@@ -105,6 +105,7 @@ impl World {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let size = [5, 8, 24, 64, 150, 150, 400, 400][rng.random_range(0..8)];
         let network = Network {
+            blob_bytes: None,
             timing: Timing::DEFAULT,
             chain: [1; 32],
             side: Side::new([16, 16, 16, 32, 32, 64][rng.random_range(0..6)]).unwrap(),

@@ -122,7 +122,7 @@ impl World {
             let span = self.pick(&[300, 300, 1500, 3500, 6000]);
             let [pages, pieces] = [0; 2].map(|_| self.pick(&[1.0, 1.0, 1.0, 1.0, 0.3, 0.0]));
             let mut messages = Vec::new();
-            for at in 0..((pages_needed(context.side) + 2) as f64 * pages) as usize {
+            for at in 0..((pages_needed(context.tallest()) + 2) as f64 * pages) as usize {
                 let hop = self.pick(&[Hop::ToDistributor, Hop::ToRelay, Hop::ToMate]);
                 messages.extend(self.blob(slot).map(|blob| blob.page(at, hop, false)));
             }

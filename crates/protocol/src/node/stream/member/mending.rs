@@ -38,7 +38,7 @@ pub(super) fn lane_job(
         lane.basis.iter().map(|&strand| (strand, lane.pieces[&strand].clone())).collect();
     let (lane, mut work) = (lane.index, Work::default());
     work.add(Op::Decode, layout.needed() * layout.piece_bytes());
-    work.add(Op::BuildLine, layout.lane_width() * layout.side().get());
+    work.add(Op::BuildLine, layout.lane_width() * layout.shape().height());
     work.add(Op::Encode, wanted.last().map_or(0, |&last| usize::from(last) * layout.piece_bytes()));
     Job::new(work, move || {
         let halves = layout.decode_lane(pieces.iter().map(|(strand, piece)| (*strand, &piece[..])));

@@ -4,7 +4,7 @@
 //! the custodian's own bitmap does.
 
 /// The words of a set.
-pub(super) const WORDS: usize = larkspur_grid::STRANDS_MAX / 64;
+pub(super) const WORDS: usize = larkspur_grid::SQUARE_STRANDS_MAX / 64;
 
 /// A set of strands, whose words are open so that sets can be combined a word at a time.
 #[derive(Clone)]
