@@ -1,6 +1,5 @@
 // The table of recent slots. Nothing in it is verified: it is what the gateway says in `/v1/slots`.
 
-import { CELL_BYTES } from "../src/core/grid.js";
 import { Api, hex } from "../src/index.js";
 import type { Network } from "../src/net/api.js";
 import { byId, element, formatBytes, input, small } from "./dom.js";
@@ -19,7 +18,6 @@ interface SlotOutcome {
 }
 
 const seconds = (ms: string) => `${(Number(ms) / 1000).toFixed(2)} s`;
-const capacityOf = ({ side }: Network) => CELL_BYTES * (side / 2) ** 2;
 
 /** Marks along a track, each at a share of its width. It is hidden from screen readers, which get the text below it. */
 function track(marks: Record<string, number>): HTMLElement {
@@ -66,7 +64,7 @@ function groundCell({ verdict, confirmation }: SlotOutcome): HTMLElement {
 function fillCell({ decision }: SlotOutcome, network: Network): HTMLElement {
   if (!decision?.length) return element("td", {}, track({}), small("–"));
   const length = Number(decision.length);
-  const share = length / capacityOf(network);
+  const share = length / network.capacity;
   return element(
     "td",
     {},
@@ -104,7 +102,7 @@ export async function followSlots(gateway: URL): Promise<never> {
       if (input("live").checked && !document.hidden) {
         const known = (network ??= await api.network());
         const slots = (await api.json("v1/slots")) as SlotOutcome[];
-        const summary = `Chain ${hex(known.chain).slice(0, 10)}… · blobs of up to ${formatBytes(capacityOf(known))} · committee of ${known.committee}`;
+        const summary = `Chain ${hex(known.chain).slice(0, 10)}… · blobs of up to ${formatBytes(known.capacity)} · committee of ${known.committee}`;
         byId("network").textContent = summary;
         byId("deadline").textContent = `${known.deadlineMs / 1000} s deadline`;
         byId("slots").replaceChildren(...slots.map((outcome) => row(outcome, known)));

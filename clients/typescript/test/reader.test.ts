@@ -10,7 +10,7 @@ import { ascii, type Bytes, concat, equal, range, u32 } from "../src/core/bytes.
 import { encode } from "../src/core/code.js";
 import { keccak } from "../src/core/crypto.js";
 import { type Datagram, decodeDatagram, encodeDatagram, type Request } from "../src/core/datagram.js";
-import { Grid, PAGE_BYTES } from "../src/core/grid.js";
+import { Grid } from "../src/core/grid.js";
 import { encodeGridCommitment, headerId } from "../src/core/header.js";
 import { fullTree, shortTree } from "../src/core/tree.js";
 import { Api } from "../src/net/api.js";
@@ -36,7 +36,8 @@ function publish(committed: Bytes[]): { id: Bytes; serve: Behaviour } {
   const { cells, manifest, commitment } = commit(grid, blob.length, committed, columns);
   const id = headerId(grid, commitment);
   const header = concat(encodeGridCommitment(commitment), ed25519.sign(id, builder.secretKey));
-  const pages = range(0, grid.pageCount).map(encode(grid.pagesNeeded, PAGE_BYTES, manifest));
+  const { pageCount, pagesNeeded, pageBytes } = grid.shape(blob.length);
+  const pages = range(0, pageCount).map(encode(pagesNeeded, pageBytes, manifest));
   const pageLeaves = pages.map((page) => grid.pageLeaf(page));
   const serve: Behaviour = (request) =>
     range(request.first, request.first + request.count).flatMap((index): Datagram[] => {

@@ -18,12 +18,12 @@ import {
   u8,
 } from "../src/core/bytes.js";
 import { assignment } from "../src/core/chain.js";
-import { encode } from "../src/core/code.js";
+import { encode, encodeFirst } from "../src/core/code.js";
 import { decodePoint, domainKey, hash, keyed, short } from "../src/core/crypto.js";
 import { decodeDatagram } from "../src/core/datagram.js";
 import { fingerprinter } from "../src/core/fingerprint.js";
 import { CELL_BYTES, type Grid } from "../src/core/grid.js";
-import { commitTo, rootOfLine } from "../src/core/manifest.js";
+import { commitTo, segmentWidth } from "../src/core/manifest.js";
 import { demand } from "../src/core/refusal.js";
 import { fullTree, shortTree, type Tree } from "../src/core/tree.js";
 
@@ -44,14 +44,18 @@ export function columnsOf(grid: Grid, blob: Bytes): Bytes[] {
 
 /** Commits to columns as they are, and to the fingerprints of `honest`, which a dishonest builder may make differ. */
 export function commit(grid: Grid, length: number, columns: Bytes[], honest = columns) {
-  const cells = columns.map((column) => range(0, grid.side).map(encode(grid.half, CELL_BYTES, column)));
-  const rowRoots = range(0, grid.side).map((row) =>
-    fullTree.root(cells.map((column) => grid.cellLeaf(column[row]!))),
+  const { dataRows, height, segments } = grid.shape(length);
+  const cells = columns.map((column) => encodeFirst(dataRows, CELL_BYTES, column, height));
+  const leaves = cells.map((column) => column.map((cell) => grid.cellLeaf(cell)));
+  const rowRoots = range(0, height).map((row) => fullTree.root(leaves.map((column) => column[row]!)));
+  const columnRoots = leaves.map((column) => fullTree.root(column));
+  const width = segmentWidth(height);
+  const segmentRoots = leaves.flatMap((column) =>
+    range(0, segments).map((at) => fullTree.root(column.slice(at * width, (at + 1) * width), width)),
   );
-  const columnRoots = columns.map((column) => rootOfLine(grid, column));
   const linesRoot = grid.linesRoot(length, fullTree.root([...rowRoots, ...columnRoots]));
-  const fingerprints = honest.slice(0, grid.half).map(fingerprinter(grid, linesRoot));
-  const manifest = concat(...rowRoots, ...columnRoots, ...fingerprints);
+  const fingerprints = honest.slice(0, grid.half).map(fingerprinter(grid, length, linesRoot));
+  const manifest = concat(...rowRoots, ...segmentRoots, ...fingerprints);
   return {
     cells,
     rowRoots,
@@ -70,6 +74,7 @@ export function seedStrand(
   distributors: number[],
   strand: number,
   lane: number,
+  version: number,
 ) {
   const usedRows = grid.usedRows(blob.length);
   const shareBytes = 1024 / grid.laneWidth;
@@ -104,7 +109,7 @@ export function seedStrand(
   const proven = concat(cut(extended(strand), 1024)[lane]!, pathOf(shortTree, pieceLeaves(strand), lane));
 
   const data = concat(strandProof, extended(strand).subarray(0, shareBytes * grid.half));
-  const needed = Math.ceil(data.length / 1408);
+  const needed = Math.ceil(data.length / (version === 1 ? 1408 : 1280));
   const seedBytes = 64 * Math.ceil(data.length / needed / 64);
   const seeds = range(0, needed + Math.floor((needed + 9) / 16)).map(encode(needed, seedBytes, data));
   return {

@@ -4,7 +4,7 @@ import { type Bytes, equal } from "./bytes.js";
 import type { Shard } from "./code.js";
 import type { Datagram } from "./datagram.js";
 import type { Grid, Line } from "./grid.js";
-import { checkHeader, checkPage, decodeGridCommitment, type Header } from "./header.js";
+import { checkHeader, checkPage, decodeGridCommitment, type Header, restoreHeader } from "./header.js";
 import type { Manifest } from "./manifest.js";
 import { demand } from "./refusal.js";
 
@@ -15,9 +15,13 @@ export function checkPageAnswer(
   sought: Bytes | undefined,
   datagram: Datagram,
 ): { header: Header; page: Shard } {
-  demand(datagram.envelope === "answer" && datagram.message.kind === "Page", "unexpected");
-  const { slot, index, header: signed, proven } = datagram.message;
+  demand(datagram.envelope === "answer", "unexpected");
+  const { message } = datagram;
+  demand(message.kind === "Page" || message.kind === "ShortPage", "unexpected");
+  const { slot, index, proven } = message;
   demand(BigInt(slot) === grid.slot, "other_slot");
+  const signed =
+    message.kind === "Page" ? message.header : restoreHeader(grid, message.header, index, proven);
   const bytes = checkPage(grid, decodeGridCommitment(signed), index, proven);
   const header = checkHeader(grid, builderKey, signed);
   demand(!sought || equal(header.id, sought), "other_header");

@@ -1,5 +1,6 @@
 // The systematic Reed-Solomon code, by Lagrange's formula in its barycentric form (spec/code.md). Encoding and
 // decoding are one computation: any k shards define the codeword, and every other shard is a weighted sum of them.
+// A whole codeword is made with the additive FFT of Lin, Chung and Han instead, since a tall column has thousands.
 
 import { type Bytes, concat, cut, padded, range } from "./bytes.js";
 import { addMultiple, fromShard, log, ORDER, type Symbols, toShard } from "./field.js";
@@ -72,6 +73,40 @@ export function encode(k: number, size: number, data: Bytes): (index: number) =>
     size,
     cut(padded(data, k * size), size).map((bytes, index) => ({ index, bytes })),
   );
+}
+
+/** The first `count` shards of the codeword that `encode` gives. */
+export function encodeFirst(k: number, size: number, data: Bytes, count: number): Bytes[] {
+  demand(data.length <= k * size, "wrong_length");
+  const n = powerOfTwoAtLeast(k);
+  const values = cut(padded(data, n * size), size);
+  const coefficients = values.map(fromShard);
+  const spans = range(0, Math.log2(n)).map((level) => 1 << level);
+  for (const span of spans) butterflies(coefficients, 0, span, "interpolate");
+  const shards = values.slice(0, k);
+  for (let first = n; shards.length < count; first += n) {
+    const coset = coefficients.map((symbols) => symbols.slice());
+    for (const span of [...spans].reverse()) butterflies(coset, first, span, "evaluate");
+    shards.push(...coset.map(toShard));
+  }
+  return shards.slice(0, count);
+}
+
+/** One level of a transform on the points from `first` on. It pairs the shards that are `span` apart. */
+function butterflies(shards: Symbols[], first: number, span: number, way: "evaluate" | "interpolate"): void {
+  const logs = new Uint32Array(shards[0]!.length);
+  for (let start = 0; start < shards.length; start += 2 * span) {
+    const factor = point((first + start) / span);
+    for (let at = start; at < start + span; at++) {
+      const [low, high] = [shards[at]!, shards[at + span]!];
+      if (way === "interpolate") for (let i = 0; i < low.length; i++) high[i]! ^= low[i]!;
+      if (factor !== 0) {
+        for (let i = 0; i < low.length; i++) logs[i] = log(high[i]!);
+        addMultiple(low, logs, log(factor));
+      }
+      if (way === "evaluate") for (let i = 0; i < low.length; i++) high[i]! ^= low[i]!;
+    }
+  }
 }
 
 /** Recovers the `k × size` bytes of data. The caller must check them against a commitment. */

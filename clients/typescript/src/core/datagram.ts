@@ -116,6 +116,7 @@ const ANSWERS = {
   Cells: [9, struct({ slot, line, first: u16, count: u8, proven: rest })],
   Decline: [16, struct({ slot, reason: oneOf("busy", "absent", "expired", "unknown") })],
   Page: [65, struct({ hop, slot, index: u16, header, proven: rest })],
+  ShortPage: [66, struct({ hop, slot, index: u16, header: fixed(HEADER_BYTES - 16), proven: rest })],
 } as const;
 
 const request = union("kind", REQUESTS);
@@ -128,6 +129,7 @@ const anyMessage = union("kind", {
   Seed: [5, struct({ slot, usedRows: u16, strand: u16, slackMs: u16, index: u8, shard: rest })],
   Done: [6, struct({ slot })],
   Repair: [7, struct({ slot, lane: u8, wanted: u16, settledMs: u16, have: rest })],
+  RepairWindow: [67, struct({ slot, lane: u8, wanted: u16, settledMs: u16, first: u16, have: rest })],
   Ask: [8, struct({ slot, row: u16, column: u16, count: u8 })],
   Poll: [10, struct({ slot, question: oneOf(0, 1), headerTag: fixed(20), nonce: u32 })],
   Yes: [11, struct({ slot, nonce: u32 })],

@@ -26,7 +26,11 @@ export function checkEvidence(grid: Grid, builderKey: Bytes, evidence: Bytes): O
   if (kind === TWO_HEADERS) {
     isProven = !equal(header.id, checkHeader(grid, builderKey, input.take(HEADER_BYTES)).id);
   } else {
-    const manifest = new Manifest(grid, header.commitment, input.take(grid.manifestBytes));
+    const manifest = new Manifest(
+      grid,
+      header.commitment,
+      input.take(grid.shape(header.commitment.length).manifestBytes),
+    );
     const columns = kind === BAD_LANE ? laneColumns(grid, builderKey, input) : parityColumns(manifest, input);
     isProven = columns.some((column) => attempt(() => manifest.checkColumn(column)) instanceof Refusal);
   }
@@ -38,9 +42,10 @@ export function checkEvidence(grid: Grid, builderKey: Bytes, evidence: Bytes): O
 /** Reads the signed pieces of one lane, and decodes its columns. */
 function laneColumns(grid: Grid, builderKey: Bytes, input: Cursor): Shard[] {
   const [usedRows, lane] = [uint(2).read(input), uint(2).read(input)];
-  demand(usedRows >= 1 && usedRows <= grid.half, "malformed");
+  demand(usedRows >= 1 && usedRows <= grid.usedRows(grid.tallestCapacity), "malformed");
   const [needed, lanes] = [grid.strandsPerRow * usedRows, grid.side / grid.laneWidth];
-  const strandCount = Math.min(8192, Math.max(256, 8 * powerOfTwoAtLeast(needed)));
+  const coset = powerOfTwoAtLeast(needed);
+  const strandCount = Math.min(57_344, Math.max(256, Math.min(8192, 8 * coset), 4 * coset));
   const partKey = grid.key("piece part");
   const pieces: Shard[] = [];
   while (pieces.length < needed) {

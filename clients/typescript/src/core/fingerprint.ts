@@ -6,8 +6,8 @@ import { dot, fromPairs, fromShard, toPairs } from "./field.js";
 import { CELL_BYTES, type Grid } from "./grid.js";
 
 /** Draws the coefficients from `linesRoot`, and returns the function from a column's used rows to its fingerprint. */
-export function fingerprinter(grid: Grid, linesRoot: Bytes): (usedRows: Bytes) => Bytes {
-  const partBytes = CELL_BYTES + grid.side;
+export function fingerprinter(grid: Grid, length: number, linesRoot: Bytes): (usedRows: Bytes) => Bytes {
+  const partBytes = CELL_BYTES + 2 * grid.shape(length).dataRows;
   const parts = cut(
     keyed(domainKey("challenge"), linesRoot, (grid.fingerprintBytes / 2) * partBytes),
     partBytes,

@@ -2,7 +2,7 @@
 
 import { type Bytes, concat, equal, littleEndian, u32 } from "./bytes.js";
 import { hash, isSigned } from "./crypto.js";
-import { type Grid, PAGE_BYTES } from "./grid.js";
+import type { Grid } from "./grid.js";
 import { demand } from "./refusal.js";
 import { shortTree } from "./tree.js";
 
@@ -55,12 +55,26 @@ export function checkHeader(grid: Grid, builderKey: Bytes, header: Bytes): Heade
   return { id, commitment };
 }
 
+/** The whole header of a `ShortPage`, whose page and path give the `pages_root` that it leaves out. */
+export function restoreHeader(grid: Grid, shortHeader: Bytes, index: number, proven: Bytes): Bytes {
+  const { pageBytes, pageCount } = grid.shape(littleEndian(shortHeader.subarray(0, 4)));
+  demand(proven.length === pageBytes + 16 * Math.log2(pageCount), "wrong_length");
+  const root = shortTree.follow(
+    grid.pageLeaf(proven.subarray(0, pageBytes)),
+    index,
+    proven.subarray(pageBytes),
+  );
+  return concat(shortHeader.subarray(0, 68), root, shortHeader.subarray(68));
+}
+
 /** Checks a page that is followed by its path, and returns the page alone. */
 export function checkPage(grid: Grid, commitment: GridCommitment, index: number, proven: Bytes): Bytes {
-  demand(index < grid.pageCount, "out_of_range");
-  demand(proven.length === PAGE_BYTES + 16 * Math.log2(grid.pageCount), "wrong_length");
-  const page = proven.subarray(0, PAGE_BYTES);
-  const root = shortTree.follow(grid.pageLeaf(page), index, proven.subarray(PAGE_BYTES));
+  demand(commitment.length <= grid.capacity, "blob_too_long");
+  const { pageBytes, pageCount } = grid.shape(commitment.length);
+  demand(index < pageCount, "out_of_range");
+  demand(proven.length === pageBytes + 16 * Math.log2(pageCount), "wrong_length");
+  const page = proven.subarray(0, pageBytes);
+  const root = shortTree.follow(grid.pageLeaf(page), index, proven.subarray(pageBytes));
   demand(equal(root, commitment.pagesRoot), "wrong_root");
   return page;
 }

@@ -2,33 +2,48 @@
 //
 // Invariant: a `Manifest` matches the commitment that it was made with, since its constructor refuses any other.
 
-import { type Bytes, cut, equal, padded, range } from "./bytes.js";
-import { decode, encode, interpolate, type Shard } from "./code.js";
+import { type Bytes, cut, equal, padded } from "./bytes.js";
+import { decode, encodeFirst, interpolate, powerOfTwoAtLeast, type Shard } from "./code.js";
 import { fromPairs, type Symbols, toPairs } from "./field.js";
 import { fingerprinter, fingerprintLeaf } from "./fingerprint.js";
-import { CELL_BYTES, type Grid, type Line, PAGE_BYTES } from "./grid.js";
+import { CELL_BYTES, type Grid, type Line, SEGMENT_CELLS, type Shape } from "./grid.js";
 import { encodeGridCommitment, type GridCommitment } from "./header.js";
 import { demand } from "./refusal.js";
 import { fullTree, shortTree } from "./tree.js";
 
-const lineRootsOf = (grid: Grid, manifest: Bytes) => cut(manifest.subarray(0, 64 * grid.side), 32);
-const fingerprintsOf = (grid: Grid, manifest: Bytes) =>
-  cut(manifest.subarray(64 * grid.side), grid.fingerprintBytes);
+const fingerprintsOf = (grid: Grid, { rootsBytes }: Shape, manifest: Bytes) =>
+  cut(manifest.subarray(rootsBytes), grid.fingerprintBytes);
+
+/** For each row and then each column, the roots of its segments. */
+function segmentsOf({ height, segments, rootsBytes }: Shape, manifest: Bytes): Bytes[][] {
+  const [rows, columns] = [manifest.subarray(0, 32 * height), manifest.subarray(32 * height, rootsBytes)];
+  return [...cut(rows, 32), ...cut(columns, 32 * segments)].map((line) => cut(line, 32));
+}
+
+/** The leaves, padding included, under each segment's root in a line of so many `cells`. */
+export const segmentWidth = (cells: number): number => Math.min(SEGMENT_CELLS, powerOfTwoAtLeast(cells));
+
+const rootOfSegments = (segments: Bytes[]) =>
+  segments.length === 1
+    ? segments[0]!
+    : fullTree.rootAbove(segments, SEGMENT_CELLS, SEGMENT_CELLS * powerOfTwoAtLeast(segments.length));
 
 /** Computes the commitment to a manifest, for which it encodes all the pages. */
 export function commitTo(grid: Grid, length: number, manifest: Bytes): GridCommitment {
-  const pages = range(0, grid.pageCount).map(encode(grid.pagesNeeded, PAGE_BYTES, manifest));
+  const shape = grid.shape(length);
+  const pages = encodeFirst(shape.pagesNeeded, shape.pageBytes, manifest, shape.pageCount);
   return {
     length,
-    linesRoot: grid.linesRoot(length, fullTree.root(lineRootsOf(grid, manifest))),
-    fingerprintsRoot: fullTree.root(fingerprintsOf(grid, manifest).map(fingerprintLeaf)),
+    linesRoot: grid.linesRoot(length, fullTree.root(segmentsOf(shape, manifest).map(rootOfSegments))),
+    fingerprintsRoot: fullTree.root(fingerprintsOf(grid, shape, manifest).map(fingerprintLeaf)),
     pagesRoot: shortTree.root(pages.map((page) => grid.pageLeaf(page))),
   };
 }
 
 /** The root of the line that extends `firstHalf`. */
 export function rootOfLine(grid: Grid, firstHalf: Bytes): Bytes {
-  const cells = range(0, grid.side).map(encode(grid.half, CELL_BYTES, firstHalf));
+  const half = firstHalf.length / CELL_BYTES;
+  const cells = encodeFirst(half, CELL_BYTES, firstHalf, 2 * half);
   return fullTree.root(cells.map((cell) => grid.cellLeaf(cell)));
 }
 
@@ -37,7 +52,8 @@ export class Manifest {
   readonly length: number;
   readonly usedRows: number;
   readonly columnBytes: number;
-  private readonly lineRoots: Bytes[];
+  readonly shape: Shape;
+  private readonly segments: Bytes[][];
   private readonly fingerprintOf: (usedRows: Bytes) => Bytes;
   private readonly expectedFingerprint: (column: number) => Symbols;
 
@@ -48,36 +64,46 @@ export class Manifest {
     readonly bytes: Bytes,
   ) {
     this.length = commitment.length;
-    demand(this.length <= grid.capacity, "blob_too_long");
+    demand(this.length <= grid.tallestCapacity, "blob_too_long");
+    this.shape = grid.shape(this.length);
     const computed = commitTo(grid, this.length, bytes);
     demand(equal(encodeGridCommitment(computed), encodeGridCommitment(commitment)), "wrong_manifest");
     this.usedRows = grid.usedRows(this.length);
     this.columnBytes = grid.columnBytes(this.length);
-    this.lineRoots = lineRootsOf(grid, bytes);
-    this.fingerprintOf = fingerprinter(grid, commitment.linesRoot);
-    this.expectedFingerprint = interpolate(new Map(fingerprintsOf(grid, bytes).map(fromPairs).entries()));
+    this.segments = segmentsOf(this.shape, bytes);
+    this.fingerprintOf = fingerprinter(grid, this.length, commitment.linesRoot);
+    this.expectedFingerprint = interpolate(
+      new Map(fingerprintsOf(grid, this.shape, bytes).map(fromPairs).entries()),
+    );
   }
 
   /** Decodes and checks the manifest from pages that have each passed their own check. */
   static fromPages(grid: Grid, commitment: GridCommitment, pages: readonly Shard[]): Manifest {
-    return new Manifest(
-      grid,
-      commitment,
-      decode(grid.pagesNeeded, PAGE_BYTES, pages).subarray(0, grid.manifestBytes),
-    );
+    demand(commitment.length <= grid.capacity, "blob_too_long");
+    const { pagesNeeded, pageBytes, manifestBytes } = grid.shape(commitment.length);
+    return new Manifest(grid, commitment, decode(pagesNeeded, pageBytes, pages).subarray(0, manifestBytes));
   }
 
-  root({ axis, index }: Line): Bytes {
-    demand(index < this.grid.side, "out_of_range");
-    return this.lineRoots[axis === "row" ? index : this.grid.side + index]!;
+  root(line: Line): Bytes {
+    return rootOfSegments(this.segmentsOf(line));
+  }
+
+  private segmentsOf({ axis, index }: Line): Bytes[] {
+    demand(index < (axis === "row" ? this.shape.height : this.grid.side), "out_of_range");
+    return this.segments[axis === "row" ? index : this.shape.height + index]!;
+  }
+
+  private cellsIn({ axis }: Line): number {
+    return axis === "row" ? this.grid.side : this.shape.height;
   }
 
   /** Checks one cell or a pair, followed by its path, and returns the cells alone. */
   checkCells(line: Line, first: number, count: number, proven: Bytes): Shard[] {
     const { grid } = this;
-    const root = this.root(line);
-    demand(first < grid.side && (count === 1 || (count === 2 && first % 2 === 0)), "out_of_range");
-    demand(proven.length === CELL_BYTES * count + 32 * Math.log2(grid.side / count), "wrong_length");
+    const [segments, width] = [this.segmentsOf(line), segmentWidth(this.cellsIn(line))];
+    demand(first < this.cellsIn(line) && (count === 1 || (count === 2 && first % 2 === 0)), "out_of_range");
+    demand(proven.length === CELL_BYTES * count + 32 * Math.log2(width / count), "wrong_length");
+    const root = segments[Math.floor(first / width)]!;
     const cells = cut(proven.subarray(0, CELL_BYTES * count), CELL_BYTES);
     const node = fullTree.root(cells.map((cell) => grid.cellLeaf(cell)));
     demand(
@@ -92,10 +118,10 @@ export class Manifest {
     const { grid } = this;
     const root = this.root(line);
     demand(
-      cells.every(({ index }) => index < grid.side),
+      cells.every(({ index }) => index < this.cellsIn(line)),
       "out_of_range",
     );
-    const firstHalf = decode(grid.half, CELL_BYTES, cells);
+    const firstHalf = decode(this.cellsIn(line) / 2, CELL_BYTES, cells);
     demand(equal(rootOfLine(grid, firstHalf), root), "wrong_root");
     if (line.axis === "column") {
       demand(
@@ -110,7 +136,7 @@ export class Manifest {
 
   /** Checks a column given only its used rows, since the rest of its first half must be zero. */
   checkColumn({ index, bytes }: Shard): void {
-    const cells = cut(padded(bytes, CELL_BYTES * this.grid.half), CELL_BYTES);
+    const cells = cut(padded(bytes, CELL_BYTES * this.shape.dataRows), CELL_BYTES);
     this.checkLine(
       { axis: "column", index },
       cells.map((bytes, index) => ({ index, bytes })),
