@@ -134,13 +134,13 @@ fn a_chain_that_allows_for_more_colluders_keeps_the_duties_of_version_1() {
 
 #[test]
 fn a_handful_keep_the_whole_blob() {
-    assert_eq!([4, 7, 10].map(|count| network(0.34).bands(&equals(count))), [1, 1, 128]);
+    assert_eq!([4, 11, 12].map(|count| network(0.34).bands(&equals(count))), [1, 1, 128]);
 }
 
 #[test]
 fn nobody_keeps_more_than_the_cap_or_than_a_richer_validator() {
     for cap in [1, 2, 9, 32, 44, 63, 64, 255] {
-        for set in [equals(10), equals(300), zipf(500, 1.0)] {
+        for set in [equals(12), equals(300), zipf(500, 1.0)] {
             let kept = kept(&network(0.34), &capped(set, cap));
             assert!(kept.is_sorted_by(|richer, poorer| richer >= poorer));
             assert!(kept[0] <= u16::from(cap).min(64));

@@ -119,7 +119,9 @@ fn add_shares(plan: &mut Plan) {
     let uneven = Value::from_iter(runs);
     let unstaked = || json!({"/has_stakes": false});
     add("version 2: four keep the whole blob", &equals(4), unstaked());
-    add("version 2: so do four with stakes", &equals(4), json!({}));
+    add("version 2: so do eleven with stakes", &equals(11), json!({}));
+    add("version 2: unless a cap forbids it", &equals(11), json!({"/lanes_max": 63}));
+    add("version 2: twelve share it out", &equals(12), unstaked());
     add("version 2: a hundred keep twelve lanes", &equals(100), unstaked());
     add("version 2: more on a small grid", &equals(100), json!({"/context/side": 64}));
     add("version 2: fewer if few collude", &equals(100), json!({"/colluders_max": 100}));
