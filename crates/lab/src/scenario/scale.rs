@@ -1,9 +1,10 @@
 //! `--grid`: the same scenario on a smaller grid, with its ratios kept.
 
-use larkspur_grid::CELL_BYTES;
+use larkspur_grid::{CELL_BYTES, Side};
 use larkspur_protocol::holdable_bytes;
+use larkspur_wire::column_bands;
 
-use super::{LinkClass, Network, Scenario};
+use super::{LinkClass, Network, Scenario, Stake};
 
 impl Scenario {
     /// The longest blob that a node with a link of this `class` tries to hold before the deadline.
@@ -30,6 +31,15 @@ impl Scenario {
             blob_mib: before.blob_mib.map(|mib| mib * scale * scale),
             ..before
         };
+        // Thousands of equals keep one lane each. The few who stand in for them would keep more, to pass their count.
+        let side = Side::new(before.grid).expect("a valid scenario has a valid side");
+        let bands = |validators| column_bands(side, validators, before.band_custodians);
+        if before.stake == Stake::Equal
+            && bands(before.nodes as u32) == bands(u32::MAX)
+            && side >= Side::FULL
+        {
+            self.chain.lanes_max.get_or_insert(1);
+        }
         self.machines.racks = scaled(self.machines.racks, scale);
         self.links.builder_up_mbit *= builder_load(self.network) / builder_load(before);
 
