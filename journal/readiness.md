@@ -10,7 +10,7 @@ have denied it. The procedure for replacing disks waits for `unsure_slots` too. 
 | Option | Outcome |
 |---|---|
 | Ignore rejected slots altogether | Lost by reading. Promise 5 covers them, and replacing all disks in turn would lose them with every node up. |
-| Unsure until every validator has answered | Lost by reading. With one validator down for good the metric is above 0 after any missed slot, and a large network cannot ask everybody. The rule of those who would know stays, and [custody-98](bugs/custody-98.md) is its limit. |
+| Unsure until every validator has answered | Lost by reading. With one validator down for good the metric is above 0 after any missed slot, and a large network cannot ask everybody. That was a wrong choice, and [custody-98](bugs/custody-98.md) has reversed it. The rule of those who would know now gives only `searching_slots`. |
 | Count a slot once its header is known | Lost by reading. A builder can publish a header and withhold the blob, which brings custody-90 back. |
 | Count an offer for good, or at a node that was up and heard its peers | Lost by reading. Colluders can send a few cells of a withheld blob, and would make every node unready. An offer lapses after three attempts without a line, and the slot is then unsure. |
 | Count a denied slot as unsure while a peer that was silent is back | Built, and dropped before its commit. With 2% loss every lost answer looked like a return, and among 40 validators the metric was still 3 after 48 s (simulated). |

@@ -35,7 +35,7 @@ It sees the same if the 35% collude with the builder, and the honest validators 
   it votes: 7.2 MB for 4 MiB, or 2.3 s of its whole uplink, before any header, proof, manifest or margin for chance. From its first cell at about 1 s to its last
   moment at 3.55 s the uplink carries 8 MB, and must also carry its requests and its duties as a custodian. Proven pairs alone make it 9.4 MB (all derived).
 
-The second is a bound on bytes, and no proof that nothing fits. A new kind of share that needs no manifest, with a fallback of about 1 MiB in place of 4, would
+The second is a bound on bytes for [takers that pass nothing on](custody-99.md), and no proof that nothing fits. A new kind of share that needs no manifest, with a fallback of about 1 MiB in place of 4, would
 fit by these figures. It was not built: it gives up the promise that no denial stops 4 MiB. `holdable_bytes = 0` closes the loss today, and lets a few false
 deniers stall the chain. It does nothing with one or two bands, which is under 256 validators, since a node's own columns are then the blob.
 

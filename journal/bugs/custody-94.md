@@ -9,7 +9,7 @@ Nothing is lost unless the keepers' disks are replaced in that time. An accepted
 **Tried.** To wait was the rule before those two, and kept healthy networks at 206 for an hour. [custody-93](custody-93.md) has the blobs fetched when a keeper is back.
 
 **Fix.** One signal could not serve both purposes, so there are [two](../readiness.md). `/health` says 200, and `unsure_slots` stays above 0, which stops the replacement of disks. The exception for a launch is gone.
-If most validators wrongly believe that they would know, nothing can tell: that is [custody-98](custody-98.md).
+If most validators wrongly believe that they would know, it was still wrong, until [custody-98](custody-98.md) was fixed.
 
 **Test.** `new_disks_are_unsure_while_one_keeper_in_twenty_is_away`.
 

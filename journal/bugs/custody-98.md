@@ -1,39 +1,26 @@
 # custody-98: nodes are sure that a slot had no blob, while all who keep it are away
 
-**Shows.** The chain has not accepted a blob. Most validators never had it, or have gone back to folders from before it, and all who keep it are down. The others say 200 with
-`unsure_slots` at 0 (in virtual time). If the keepers' disks are then destroyed before they have come back, the blob is gone. This is what remains of [custody-94](custody-94.md).
+**Showed.** The chain had not accepted a blob. Most validators never had it, or had gone back to folders from before it, and all who kept it were down. The others said 200 with
+`unsure_slots` at 0 (in virtual time). Had the keepers' disks then been destroyed, the blob was gone. This is what remained of [custody-94](custody-94.md).
 
-**It is a limit.** These are the assumptions:
+**Cause.** The validators that had answered were weighed against those that had not, and could stand for them. No weight can: a node sees the same if the slot was empty, and if the builder gave its blob to the silent ones alone.
 
-1. A rejected slot need not have had a blob, and the chain's decision does not say whether it had one. A builder need not be up or honest.
-2. A node knows only its folder, its client's inputs and its peers' datagrams. A folder may be an old copy, and nothing on a host shows that.
-3. A validator may stay down for the whole hour.
+**A wrong guess** was that this made it a limit. An independent check saw that the argument only forbids a signal that is both never wrong and given while a validator is away, and that no promise demands the second.
 
-Take any design, and any signal by which it tells an operator that no blob rests on a stopped validator's disk alone. Let `K` be the validators that are down.
+**Fix.** A slot that the chain has not accepted, and whose lines a node lacks, counts in `unsure_slots` until every validator of that slot has said that it has no blob, or its custody has ended.
+That holds also at a node that was up all the time, and after a restart: the folder's `SLOT.denied` only ends the search, and the new `SLOT.empty` says that all have answered. A set of up to 255 asks everybody, and asks again whoever was silent or out of view: about the newest such slot once a slot, and about all as soon as it speaks.
+A larger one asks a few, so its empty slots stay unsure for their hour. So does a slot with a known header where a band is less than a blob, since a denial is then only of one column.
 
-- In history A the builder sends nothing, and the chain rejects the slot. `K` stop, and the others go back to folders from before the slot.
-- In history B the builder gives a blob to `K` alone, of whom a member says "available". The chain rejects the slot. `K` stop before anything that they send about it has arrived, and the others do as in A.
+The old figure is now `searching_slots`, and claims only that the node is still looking. The manual goes on to the next batch when that is 0, but keeps an old folder for an hour unless `unsure_slots` was 0 beforehand, and no slot was rejected around the stop. A slot counts only from a few seconds after its end. So no step waits for a validator that is always away, and none destroys a blob on a guess.
 
-Every node outside `K` has the same folder and the same inputs in both. So it gives the signal in both, or in neither. If in both, the operator destroys the only copies in B. If in neither, one stopped validator and
-one empty slot withhold the signal for an hour, and a network in which some validator is always down never gives it. The restored folders are not needed for this. They only show that an honest builder can be enough.
+**The weighing stays,** though it no longer feeds `unsure_slots`. It also ends the wait of `/health` for a slot that the chain has yet to decide. Without it, one stopped validator and one such slot would keep a node at 206 ([custody-86](custody-86.md)).
 
-So a design can only choose for which `K` it withholds the signal. In a network of one or two bands, ours does so unless those who would know outweigh `K`, by heads and by stake, or have most of the stake while `K` has at most 5%.
-A first few stand for all if four fifths of them answer and most would know. In a larger network one validator that would know is enough, since 60% may be silent for good.
+**What 0 means.** Each validator has said, at some time after the slot's deadline, that it had none. It is that validator's word, so it says nothing of a colluder's disk. And the answers are not of one moment: a keeper can pass the blob to a validator that has
+already answered, lose its own disk, and only then answer. The manual does not lead there, since it keeps the keeper's old folder. No finite number of questions rules it out, if disks can be lost unnoticed between any two answers.
+A slot whose custody ended under a shorter period is owed to nobody, and does not count.
 
-**What can be lost.** Only a blob that the chain has not accepted, and only if every disk that has it is destroyed while its node is out of reach. No put rests on such a blob. An accepted one is always waited for, or counted as lost.
-The manual replaces disks only while the operator's other nodes are up, and a small network [asks a keeper again when it is back](custody-93.md).
+**Cost.** While a validator is away, each empty slot is unsure for an hour. Sets of up to 255 whose bands are less than a blob now also ask everybody about an empty slot.
 
-**Test.** `restored_folders_are_unsure_while_the_last_keeper_is_away` must fail.
+**Test.** `restored_folders_are_unsure_while_the_last_keeper_is_away`, and `only_the_last_answer_settles_an_empty_slot` for sets of 4 to 64.
 
 **Found by.** The author of the rule, by reading.
-
-## An independent check
-
-This judgement is model-labelled, and was made by reading.
-
-**It stands only as a trade-off.** No signal is both never wrong and given while a validator is out of reach. But no promise demands the second.
-A node could count a rejected slot as unsure until every validator has answered for it. That is never wrong, and since `unsure_slots` does not hold up `/health`, it costs only the permission to replace a disk while a validator is away.
-It would be of no use in a large network, where one always is, so there the limit is real.
-
-The marked test lies outside. It has four validators, and that rule passes it. A node already withholds the signal for one keeper in twenty.
-Assumption 2 is also too strong since [the fence](../fence.md), by which a node knows that a slot was given to another folder.

@@ -264,8 +264,10 @@ impl Metrics {
         now.gauge(
             "custody_unsure_slots",
             gauges.backlog.unsure,
-            "Rejected slots whose blob a peer may have.",
+            "Slots that the chain has not accepted, and whose blob a peer may have.",
         );
+        let help = "Unsure slots that the node is still searching for.";
+        now.gauge("custody_searching_slots", gauges.backlog.searching, help);
         now.gauge("builder_queued_bytes", gauges.queued_bytes, "Payloads that wait for a blob.");
         let help = "The most that the next blob may hold. It is lower while blobs are denied.";
         now.gauge("builder_blob_limit_bytes", gauges.blob_bytes_max, help);

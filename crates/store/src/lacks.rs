@@ -2,7 +2,8 @@
 //! It is all in the names of empty files.
 //!
 //! - `since-TIME` says when the folder was new. One without it is taken to be older than every slot.
-//! - `SLOT.denied` says that peers know of no blob.
+//! - `SLOT.denied` says that enough peers know of no blob.
+//! - `SLOT.empty` says that every validator has denied it.
 //! - `SLOT.lost` says that all who might have had the slot have denied it.
 //!
 //! Nothing is synced here. The next slot does that, and until then a power cut only undoes the note.
@@ -18,6 +19,8 @@ const SINCE: &str = "since-";
 pub(crate) const LOST: &str = "lost";
 /// The kind of the file that marks a slot as denied.
 pub(crate) const DENIED: &str = "denied";
+/// The kind of the file that marks a slot as denied by all.
+pub(crate) const EMPTY: &str = "empty";
 
 /// Reads the notes. A folder that has no slot's file yet is noted as new at `now`.
 pub(crate) fn recall(folder: &dyn Folder, now: Time) -> Result<Past, DiskError> {
@@ -35,13 +38,14 @@ pub(crate) fn recall(folder: &dyn Folder, now: Time) -> Result<Past, DiskError> 
         }
     };
     let marked = |mark| files().filter(|&(_, kind)| kind == mark).map(|(slot, _)| slot).collect();
-    Ok(Past { since, lost: marked(LOST), denied: marked(DENIED) })
+    Ok(Past { since, lost: marked(LOST), denied: marked(DENIED), empty: marked(EMPTY) })
 }
 
 /// The name of the file that notes a slot's `lack`.
 pub(crate) fn mark(slot: u64, lack: Lack) -> String {
     match lack {
         Lack::Denied => file_name(slot, DENIED),
+        Lack::Empty => file_name(slot, EMPTY),
         Lack::Lost => file_name(slot, LOST),
     }
 }

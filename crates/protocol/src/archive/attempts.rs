@@ -50,15 +50,18 @@ impl Entry {
         is_wanted && !self.is_expired && self.lacks_a_sound_line()
     }
 
-    /// The wait for the next attempt. A slot that never had a blob gets only a handful in its hour.
-    fn wait(&self, now: Time, is_doubted_expiry: bool) -> Duration {
+    /// The wait for the next attempt. A slot that never had a blob gets few in its hour, unless it `is_probe`:
+    /// one whose answers bear on older slots too.
+    fn wait(&self, now: Time, is_probe: bool) -> Duration {
         let (slot, age) = (self.info.timing.slot(), now.since(self.info.start));
         let may_exist = self.header.is_some() || age < HEADERLESS_SLOTS * slot;
         let most = match () {
-            _ if self.is_sought(now) || is_doubted_expiry || self.has_absentee_back() => slot,
+            _ if self.is_sought(now) || is_probe || self.has_absentee_back() => slot,
             _ if self.is_expired => Duration::MAX,
             _ if self.accepted().is_some() || self.is_lost(now) => RETRY_MAX,
-            _ if may_exist && !self.retries.is_absent => slot.max(age / AGE_TO_RETRY_MAX),
+            _ if may_exist && !self.retries.is_absent || self.awaits_an_answer() => {
+                slot.max(age / AGE_TO_RETRY_MAX)
+            }
             _ => Duration::MAX,
         };
         (RETRY * RETRY_GROWTH.saturating_pow(self.retries.attempts.into())).min(most)
@@ -77,12 +80,14 @@ impl Entry {
         let (own_answer, is_answered) =
             ((me, self.would_know(since)), ending != Ending::Unanswered);
         let deniers = || replies.deniers().filter(|&(peer, _)| validators.contains(peer));
-        let is_denied = !self.is_band_a_blob && deniers().any(|(_, would_know)| would_know) || {
+        let has_witness = !self.is_band_a_blob && deniers().any(|(_, would_know)| would_know);
+        if !has_witness || self.asks_everybody() {
             self.deniers.0.extend(deniers().chain([own_answer]));
-            self.deniers.are_all(validators)
-                || self.deniers.outweigh_silence(validators, me)
-                || is_answered && replies.most_would_know(validators)
-        };
+        }
+        let is_denied = has_witness
+            || self.deniers.are_all(validators)
+            || self.deniers.outweigh_silence(validators, me)
+            || is_answered && replies.most_would_know(validators);
         if is_denied {
             let is_plain = is_answered || replies.gist() == Gist::Denial;
             let is_timely = !self.may_have_lost && env.now() < self.info.end();
@@ -120,6 +125,7 @@ impl Inventory {
     pub fn attempted(&mut self, env: &Env, slot: u64, ending: Ending, replies: &Replies) {
         let now = env.now();
         let is_doubted_expiry = self.doubted_expiry(now) == Some(slot);
+        let newest_awaiting = self.newest_awaiting_an_answer(now);
         self.learn_expiry(env, slot, ending, replies);
         let Some(entry) = self.entries.get_mut(&slot) else { return };
         let (before, had_met_silence) = (entry.search, entry.retries.unanswered > 0);
@@ -138,7 +144,9 @@ impl Inventory {
         if entry.is_exhausted(ending) {
             entry.retries.missed(self.deliveries);
         }
-        entry.due_at = now + entry.wait(now, is_doubted_expiry);
+        let is_probe =
+            is_doubted_expiry || entry.awaits_an_answer() && newest_awaiting <= Some(slot);
+        entry.due_at = now + entry.wait(now, is_probe);
         // Peers with a later deadline deny nothing for longer, which must not look like a cut.
         if entry.search == Stage::Missed
             && entry.header.is_none()

@@ -13,6 +13,9 @@
 //! who know of none must outweigh those who have not answered, unless all have answered. In a larger one, where the
 //! colluders may be silent for good, one of them is enough.
 //!
+//! That weighing can be wrong, so it only ends the wait for an undecided slot and makes attempts rare. Whether
+//! the slot is [unsure](super::backlog) does not rest on it.
+//!
 //! Invariant: silence alone closes no search.
 
 use std::collections::BTreeMap;
@@ -35,7 +38,7 @@ pub(super) enum Stage {
     Offered { fruitless: u8 },
     /// Enough validators have denied a missed blob, in so many attempts. A holder may still be handing it on.
     Denied { fruitless: u8 },
-    /// Peers know of no blob.
+    /// Enough validators know of no blob. One that has not answered may still keep it.
     Closed,
 }
 

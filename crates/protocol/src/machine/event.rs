@@ -79,9 +79,12 @@ pub struct Backlog {
     /// Slots that are known to have had a blob, and that no peer has served in several fair
     /// attempts. The node still tries now and then.
     pub lost: usize,
-    /// Slots that the node may have missed, and whose blob no peer has offered and too few have denied.
+    /// Past slots whose lines the node lacks, and of which some validator has yet to say that it has no blob.
     /// The chain has accepted none of them, so readiness does not wait for them.
     pub unsure: usize,
+    /// Those of the unsure slots that the node may have missed, and is still searching for. That a search
+    /// has ended does not show that the slot had no blob, since a silent validator may keep one.
+    pub searching: usize,
 }
 
 /// A grid and the header that commits to it.

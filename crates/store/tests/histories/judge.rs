@@ -34,16 +34,11 @@ pub struct Judge {
     pub backlog: Option<Backlog>,
     pub confirmed: BTreeMap<u64, HeaderId>,
     pub pending: BTreeSet<u64>,
-    /// Whether this run's latest save has failed.
-    pub has_save_failed: bool,
-    /// Whether denied slots must be settled even while pending ones have the only place for a repair, which is
-    /// the open bug custody-101.
-    pub forbids_starvation: bool,
     pub complaint: Option<String>,
 }
 
 impl Judge {
-    /// Whether the node has said that it is ready. It may be unsure until peers deny the rejected slots.
+    /// Whether the node has said that it is ready. It may search until peers deny the rejected slots.
     fn is_ready(&self) -> bool {
         matches!(self.backlog, Some(Backlog { pending: 0, lost: 0, .. }))
     }
@@ -159,11 +154,9 @@ impl World<'_> {
 
     /// What the node has yet to make good, now that the faults have ended.
     pub fn shortfall(&self) -> Option<String> {
-        let Backlog { pending, unsure, .. } = self.judge.backlog.unwrap_or_default();
-        let may_starve =
-            self.judge.has_save_failed && pending > 0 && !self.judge.forbids_starvation;
-        if self.peers.deny_rejected && unsure > 0 && !may_starve {
-            return Some(format!("in the end it is still unsure of {unsure} denied slots"));
+        let Backlog { searching, .. } = self.judge.backlog.unwrap_or_default();
+        if self.peers.deny_rejected && searching > 0 {
+            return Some(format!("in the end it still searches for {searching} denied slots"));
         }
         (0..BLOBS).find_map(|slot| {
             let blob = &self.cast.blobs[slot as usize][0];

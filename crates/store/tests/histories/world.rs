@@ -405,7 +405,6 @@ impl<'a> World<'a> {
         }
         let judge = &mut self.judge;
         (judge.told, judge.backlog, judge.confirmed, judge.pending) = Default::default();
-        judge.has_save_failed = false;
         (self.listings, self.disk_free_at) = (0, self.now);
         match self.rng.random_range(0..4) {
             0 => self.break_disk(),
@@ -417,9 +416,6 @@ impl<'a> World<'a> {
 
     fn use_disk(&mut self, request: DiskRequest) {
         let Some(mut reply) = self.store.execute(request) else { return };
-        if let DiskReply::CustodySaved { result, .. } = &reply {
-            self.judge.has_save_failed = result.is_err();
-        }
         let changed = match &reply {
             DiskReply::CustodySaved { custody, .. } => match custody.lines[0].id().axis() {
                 Axis::Row => Some((custody.slot(), Kind::Rows)),

@@ -20,7 +20,12 @@ use larkspur_wire::{Datagram, Message, Time, Timing, ValidatorSet};
 
 use self::net::{NODES, TestNet, identity};
 
-const READY: Backlog = Backlog { pending: 0, lost: 0, unsure: 0 };
+const READY: Backlog = Backlog { pending: 0, lost: 0, unsure: 0, searching: 0 };
+
+/// Whether a node is ready and has ended its searches, which is all that it can do while a validator is away.
+fn is_done(backlog: Backlog) -> bool {
+    Backlog { unsure: 0, ..backlog } == READY
+}
 
 fn set(first_slot: u64, members: Range<usize>) -> ValidatorSet {
     ValidatorSet::new(first_slot, members.map(identity)).unwrap()

@@ -107,7 +107,7 @@ fn a_longer_period_owes_what_had_not_expired_for_longer() {
         net.restart(who, 0);
     }
     net.run_until(8000);
-    assert_eq!(net.hosts[0].backlog, Backlog { pending: 0, lost: 1, unsure: 0 });
+    assert_eq!(net.hosts[0].backlog, Backlog { pending: 0, lost: 1, unsure: 0, searching: 0 });
 }
 
 #[test]
@@ -189,7 +189,7 @@ fn an_upgrade_owes_all_of_a_period_that_was_always_long() {
     assert_eq!(net.hosts[0].backlog, READY);
     (0..5).for_each(|who| restart_without(&mut net, who, "0000000000."));
     net.run_until(6600);
-    assert_eq!(net.hosts[0].backlog, Backlog { pending: 0, lost: 1, unsure: 0 });
+    assert_eq!(net.hosts[0].backlog, Backlog { pending: 0, lost: 1, unsure: 0, searching: 0 });
 }
 
 #[test]

@@ -2,18 +2,28 @@
 
 use std::ops::Range;
 
-use larkspur_protocol::Input;
+use larkspur_protocol::{Backlog, Input};
 use larkspur_store::Folder;
 use larkspur_wire::Timing;
 
 use crate::net::{TestNet, contact};
-use crate::{READY, message, network, set, timing};
+use crate::{READY, is_done, message, network, set, timing};
 
 /// Runs through `seconds` until node `who` is ready, and gives that second.
-fn until_ready(net: &mut TestNet, who: usize, mut seconds: Range<u64>) -> u64 {
+fn until_ready(net: &mut TestNet, who: usize, seconds: Range<u64>) -> u64 {
+    until(net, who, seconds, |backlog| backlog == READY)
+}
+
+/// The same, until its backlog `is_met`.
+fn until(
+    net: &mut TestNet,
+    who: usize,
+    mut seconds: Range<u64>,
+    is_met: fn(Backlog) -> bool,
+) -> u64 {
     let is_ready = |&second: &u64| {
         net.run_until(second);
-        net.hosts[who].backlog == READY
+        is_met(net.hosts[who].backlog)
     };
     let second = seconds.find(is_ready);
     second.unwrap_or_else(|| panic!("it stays at {:?}", net.hosts[who].backlog))
@@ -112,7 +122,7 @@ fn most_validators_get_ready_after_all_had_stopped() {
         (0..size).for_each(|who| net.hosts[who].is_down = true);
         net.run_until(155);
         (size / 3..size).for_each(|who| net.restart(who, 0));
-        until_ready(&mut net, size - 1, 156..204);
+        until(&mut net, size - 1, 156..204, is_done);
     }
 }
 
@@ -146,7 +156,10 @@ fn a_new_disk_on_an_idle_chain_gets_ready_whoever_is_there() {
         net.run_until(12 * 50 - 1);
         (1..=down).for_each(|who| net.hosts[who].is_down = true);
         net.wipe(0);
-        let second = until_ready(&mut net, 0, 600..720);
+        let second = match down {
+            0 => until_ready(&mut net, 0, 600..720),
+            _ => until(&mut net, 0, 600..720, is_done),
+        };
         println!("{size} validators, {down} down: ready after {} s", second - 599);
     }
 }
@@ -200,7 +213,7 @@ fn undecided_slots_without_a_blob_leave_a_running_node_ready() {
         net.hosts[1].is_down = true;
         for second in 3 * slot_s..12 * slot_s {
             net.run_until(second);
-            assert_eq!(net.hosts[0].backlog, READY, "at {second} s, with slots of {slot_s} s");
+            assert!(is_done(net.hosts[0].backlog), "at {second} s, with slots of {slot_s} s");
         }
     }
 }

@@ -1,5 +1,5 @@
-//! Slots that never had a blob keep no node unready for long, although some peers are silent. A rejected one that
-//! may have had a blob counts as unsure, until enough validators have denied it or its custody has ended.
+//! Slots that never had a blob keep no node unready for long, although some peers are silent. A rejected one
+//! counts as unsure, until every validator has denied it or its custody has ended.
 
 use std::ops::{Range, RangeInclusive};
 
@@ -8,7 +8,7 @@ use larkspur_store::Folder;
 use larkspur_wire::{Cells, Message, SLOT, SlotInfo, Time, Timing, ValidatorSet};
 
 use crate::net::{TestNet, identity};
-use crate::{READY, message, network, set, timing};
+use crate::{READY, is_done, message, network, set, timing};
 
 /// Asserts that the `nodes` are ready in each of those `seconds`, and unsure of no slot.
 fn assert_stay_ready(net: &mut TestNet, nodes: Range<usize>, seconds: Range<u64>) {
@@ -25,9 +25,20 @@ fn assert_stay_ready_but_unsure(
     for second in seconds {
         net.run_until(second);
         for who in nodes.clone() {
-            let Backlog { pending, lost, unsure } = net.hosts[who].backlog;
+            let Backlog { pending, lost, unsure, .. } = net.hosts[who].backlog;
             assert_eq!((pending, lost), (0, 0), "node {who} is unready at {second} s");
             assert!(slots.contains(&unsure), "node {who} is unsure of {unsure} at {second} s");
+        }
+    }
+}
+
+/// Asserts that the `nodes` are ready in each of those `seconds`, and search for no slot.
+fn assert_stay_done(net: &mut TestNet, nodes: Range<usize>, seconds: Range<u64>) {
+    for second in seconds {
+        net.run_until(second);
+        for who in nodes.clone() {
+            let backlog = net.hosts[who].backlog;
+            assert!(is_done(backlog), "node {who} has {backlog:?} at {second} s");
         }
     }
 }
@@ -54,7 +65,7 @@ fn a_new_network_gets_ready_with_a_twentieth_down() {
 fn a_new_network_of_four_gets_ready_with_one_down() {
     let mut net = launch_with_one_down(4);
     // The custody of the two slots has ended by then.
-    assert_stay_ready(&mut net, 1..4, 3636..3660);
+    assert_stay_done(&mut net, 1..4, 3636..3660);
 }
 
 #[test]
@@ -96,7 +107,9 @@ fn assert_hold(net: &TestNet, nodes: Range<usize>, slots: Range<u64>) {
 fn new_disks_are_unsure_while_one_keeper_in_twenty_is_away() {
     let net = new_disks_without_the_keeper(set(0, 0..20));
     assert_hold(&net, 1..20, 0..3);
-    assert!(net.hosts[1..20].iter().all(|host| host.backlog == Backlog { unsure: 3, ..READY }));
+    // Every slot that is over is unsure, also those that the nodes have seen pass without a blob.
+    let expected = Backlog { unsure: 16, searching: 3, ..READY };
+    net.hosts[1..20].iter().for_each(|host| assert_eq!(host.backlog, expected));
 }
 
 /// Drops what node 0 is sent of slot 0, but for pages and the cells that are `let_through`.
@@ -117,7 +130,11 @@ fn a_rejected_slot_counts_while_a_peer_offers_its_lines() {
     net.run_until(20);
     assert_eq!(net.hosts[0].backlog, Backlog { pending: 1, ..READY });
     net.run_until(400);
-    assert_eq!(net.hosts[0].backlog, Backlog { unsure: 1, ..READY }, "a vain offer lapses");
+    assert_eq!(
+        net.hosts[0].backlog,
+        Backlog { unsure: 1, searching: 1, ..READY },
+        "a vain offer lapses"
+    );
     starve(&mut net, |_| true);
     net.run_until(460);
     assert!(net.holds(0, 0) && net.hosts[0].backlog == READY);
@@ -140,7 +157,6 @@ fn a_rejected_slot_counts_at_a_node_that_called_it_available() {
 
 /// Three of four validators go back to folders from before a rejected blob, while the fourth is down.
 #[test]
-#[ignore = "known bug custody-98: is ready without slot"]
 fn restored_folders_are_unsure_while_the_last_keeper_is_away() {
     let mut net = network(1, Timing::DEFAULT, [set(0, 0..4)]);
     let copies: Vec<_> = net.hosts[..3].iter().map(|host| host.folder.snapshot(0)).collect();
@@ -154,6 +170,24 @@ fn restored_folders_are_unsure_while_the_last_keeper_is_away() {
     }
     net.run_until(120);
     assert_hold(&net, 0..3, 0..1);
+}
+
+/// The last validator stops before an empty slot. The others stay up, and node 0 then restarts.
+#[test]
+fn only_the_last_answer_settles_an_empty_slot() {
+    for size in [4, 20, 64] {
+        let mut net = network(1, Timing::DEFAULT, [set(0, 0..size)]);
+        net.run_until(11);
+        net.hosts[size - 1].is_down = true;
+        net.run_until(23);
+        net.lengths = vec![1000; 20];
+        assert_stay_ready_but_unsure(&mut net, 0..size - 1, 48..60, 1..=1);
+        net.restart(0, 0);
+        assert_stay_ready_but_unsure(&mut net, 0..size - 1, 96..108, 1..=1);
+        assert!(net.hosts[..size - 1].iter().all(|host| host.backlog.searching == 0));
+        net.restart(size - 1, 0);
+        assert_stay_ready(&mut net, 0..size, 168..180);
+    }
 }
 
 #[test]
@@ -185,8 +219,10 @@ fn rich_validators_fetch_what_only_poor_ones_have_once_those_are_back() {
     net.tamper = Box::new(|from, to, bytes| ((from < 4) == (to < 4)).then_some(bytes));
     net.run_until(600);
     net.tamper = Box::new(|_, _, bytes| Some(bytes));
-    assert_stay_ready(&mut net, 0..4, 636..637);
-    assert_hold(&net, 0..4, 0..3);
+    assert_stay_done(&mut net, 0..4, 636..637);
+    assert!((0..4).all(|who| (0..3).all(|slot| net.holds(who, slot))));
+    // The poor ones have also been asked about each of the 47 empty slots by then.
+    assert_stay_ready(&mut net, 0..4, 672..673);
 }
 
 #[test]
@@ -204,9 +240,9 @@ fn stopped_validators_with_little_stake_keep_nobody_unready() {
     let mut net = network(2, timing(4, 2), [ValidatorSet::staked(0, stakes).unwrap()]);
     net.run_until(11);
     (4..12).for_each(|who| net.hosts[who].is_down = true);
-    assert_stay_ready(&mut net, 0..4, 60..120);
+    assert_stay_done(&mut net, 0..4, 60..120);
     net.restart(0, 0);
-    assert_stay_ready(&mut net, 0..4, 128..160);
+    assert_stay_done(&mut net, 0..4, 128..160);
 }
 
 #[test]
@@ -284,8 +320,8 @@ fn a_withheld_blob_leaves_nodes_ready_among_silent_colluders() {
 }
 
 #[test]
-fn a_withheld_blob_leaves_nobody_unsure_in_a_large_network() {
-    assert_stay_ready(&mut withhold_among_silent(26, 64), 0..26, 96..120);
+fn a_withheld_blob_leaves_nobody_searching_in_a_large_network() {
+    assert_stay_done(&mut withhold_among_silent(26, 64), 0..26, 96..120);
 }
 
 /// Four new nodes join a chain that has rejected so many `slots`, and are to be ready two slots later. They may

@@ -52,7 +52,7 @@ fn a_majority_that_says_absent_does_not_make_a_slot_lost_while_the_rest_are_sile
         (from < 7 || !is_about_it).then_some(bytes)
     });
     net.run_until(400);
-    assert_eq!(net.hosts[0].backlog, Backlog { pending: 1, lost: 0, unsure: 0 });
+    assert_eq!(net.hosts[0].backlog, Backlog { pending: 1, lost: 0, unsure: 0, searching: 0 });
 }
 
 /// Node 0's backlog three minutes after it restarts with a whole disk, while `down` of the other three

@@ -9,7 +9,7 @@ use larkspur_wire::{Datagram, HeaderId};
 
 use crate::net::{NODES, TestNet};
 
-const RESTORED: Backlog = Backlog { pending: 0, lost: 0, unsure: 0 };
+const RESTORED: Backlog = Backlog { pending: 0, lost: 0, unsure: 0, searching: 0 };
 
 #[test]
 fn the_backlog_of_an_empty_disk_is_gone_only_once_every_line_is_synced() {
@@ -17,7 +17,7 @@ fn the_backlog_of_an_empty_disk_is_gone_only_once_every_line_is_synced() {
     net.run_until(20 * 12 + 1);
     net.wipe(0);
     net.run_until(20 * 12 + 2);
-    assert_eq!(net.hosts[0].backlog, Backlog { pending: 21, lost: 0, unsure: 0 });
+    assert_eq!(net.hosts[0].backlog, Backlog { pending: 21, lost: 0, unsure: 0, searching: 0 });
     for second in 20 * 12 + 3..23 * 12 {
         net.run_until(second);
         let lacking = (0..=20).filter(|&slot| !net.holds(0, slot)).count();
@@ -33,7 +33,7 @@ fn a_node_that_is_cut_off_gives_up_on_nothing() {
     net.wipe(0);
     net.tamper = Box::new(|from, to, bytes| (from != 0 && to != 0).then_some(bytes));
     net.run_until(300);
-    assert_eq!(net.hosts[0].backlog, Backlog { pending: 3, lost: 0, unsure: 0 });
+    assert_eq!(net.hosts[0].backlog, Backlog { pending: 3, lost: 0, unsure: 21, searching: 0 });
     net.tamper = Box::new(|_, _, bytes| Some(bytes));
     net.run_until(330);
     assert_eq!(net.hosts[0].backlog, RESTORED);
@@ -53,7 +53,7 @@ fn a_node_whose_repair_is_starved_calls_no_slot_lost() {
         _ => Some(bytes),
     });
     net.run_until(200);
-    assert_eq!(net.hosts[0].backlog, Backlog { pending: 1, lost: 0, unsure: 0 });
+    assert_eq!(net.hosts[0].backlog, Backlog { pending: 1, lost: 0, unsure: 0, searching: 0 });
     net.tamper = Box::new(|_, _, bytes| Some(bytes));
     net.run_until(230);
     assert_eq!(net.hosts[0].backlog, RESTORED);
@@ -76,7 +76,9 @@ fn blobs_that_everybody_has_lost_are_found_to_be_beyond_repair() {
     }
     net.run_until(120);
     assert!(
-        net.hosts.iter().all(|host| host.backlog == Backlog { pending: 0, lost: 3, unsure: 0 })
+        net.hosts
+            .iter()
+            .all(|host| host.backlog == Backlog { pending: 0, lost: 3, unsure: 0, searching: 0 })
     );
 }
 
@@ -87,7 +89,9 @@ fn slots_in_which_the_chain_accepted_no_blob_are_not_waited_for() {
     net.wipe(0);
     (0..3).for_each(|slot| net.give(0, Input::Decided { slot, accepted: None }));
     net.run_until(31);
-    assert_eq!(net.hosts[0].backlog, RESTORED);
+    assert_eq!(net.hosts[0].backlog, Backlog { unsure: 3, ..RESTORED });
+    net.run_until(35);
+    assert_eq!(net.hosts[0].backlog, RESTORED, "all validators have denied them");
 }
 
 #[test]
