@@ -5,7 +5,7 @@
 //!
 //! Invariants:
 //! - A return makes no node unready. Only the lines that it brings do.
-//! - A return moves no slot ahead of one that has been tried less, however often a peer comes and goes.
+//! - A return moves no slot ahead of an open search, or of a closed one that was due before, however often a peer comes and goes.
 
 use larkspur_wire::{Time, Validator};
 
