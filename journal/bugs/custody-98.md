@@ -19,7 +19,9 @@ The old figure is now `searching_slots`, and claims only that the node is still 
 already answered, lose its own disk, and only then answer. The manual does not lead there, since it keeps the keeper's old folder. No finite number of questions rules it out, if disks can be lost unnoticed between any two answers.
 A slot whose custody ended under a shorter period is owed to nobody, and does not count.
 
-**Cost.** While a validator is away, each empty slot is unsure for an hour. Sets of up to 255 whose bands are less than a blob now also ask everybody about an empty slot.
+**Cost.** While a validator is away, each empty slot is unsure for an hour. Sets of up to 255 whose bands are less than a blob now also ask everybody about an empty slot. With 2% loss that can take a few slots (in virtual time).
+
+*Tried.* To ask the least tried slot first let lost answers on new empty slots put off the old one whose keeper was back, so closed searches take turns. Without `SLOT.empty`, a restart was unsure of 200 empty slots for 86 s (in virtual time).
 
 **Test.** `restored_folders_are_unsure_while_the_last_keeper_is_away`, and `only_the_last_answer_settles_an_empty_slot` for sets of 4 to 64.
 

@@ -57,11 +57,14 @@ impl Entry {
 }
 
 impl Inventory {
-    /// The newest slot that awaits an answer. It is asked about in every slot, since a validator that is back
-    /// need not speak first. Its answer then makes the older ones due.
-    pub fn newest_awaiting_an_answer(&self, now: Time) -> Option<u64> {
+    /// Has the newest slot that awaits an answer asked about within a slot, since a validator that is back need
+    /// not speak first. Its answer then makes the older ones due.
+    pub fn probe_absentees(&mut self, now: Time) {
         let awaits = |entry: &&Entry| entry.awaits_an_answer() && entry.needs_repair();
-        self.in_custody(now).rev().find(awaits).map(|entry| entry.info.slot)
+        let newest = self.in_custody(now).rev().find(awaits).map(|entry| entry.info.slot);
+        if let Some(entry) = newest.and_then(|slot| self.entries.get_mut(&slot)) {
+            entry.due_at = entry.due_at.min(now + entry.info.timing.slot());
+        }
     }
 
     /// Notes who has been silent in an attempt at `slot` that has found nothing, and who could not be asked.

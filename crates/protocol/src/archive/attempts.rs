@@ -50,13 +50,12 @@ impl Entry {
         is_wanted && !self.is_expired && self.lacks_a_sound_line()
     }
 
-    /// The wait for the next attempt. A slot that never had a blob gets few in its hour, unless it `is_probe`:
-    /// one whose answers bear on older slots too.
-    fn wait(&self, now: Time, is_probe: bool) -> Duration {
+    /// The wait for the next attempt. A slot that never had a blob gets few in its hour.
+    fn wait(&self, now: Time, is_doubted_expiry: bool) -> Duration {
         let (slot, age) = (self.info.timing.slot(), now.since(self.info.start));
         let may_exist = self.header.is_some() || age < HEADERLESS_SLOTS * slot;
         let most = match () {
-            _ if self.is_sought(now) || is_probe || self.has_absentee_back() => slot,
+            _ if self.is_sought(now) || is_doubted_expiry || self.has_absentee_back() => slot,
             _ if self.is_expired => Duration::MAX,
             _ if self.accepted().is_some() || self.is_lost(now) => RETRY_MAX,
             _ if may_exist && !self.retries.is_absent || self.awaits_an_answer() => {
@@ -125,7 +124,6 @@ impl Inventory {
     pub fn attempted(&mut self, env: &Env, slot: u64, ending: Ending, replies: &Replies) {
         let now = env.now();
         let is_doubted_expiry = self.doubted_expiry(now) == Some(slot);
-        let newest_awaiting = self.newest_awaiting_an_answer(now);
         self.learn_expiry(env, slot, ending, replies);
         let Some(entry) = self.entries.get_mut(&slot) else { return };
         let (before, had_met_silence) = (entry.search, entry.retries.unanswered > 0);
@@ -144,9 +142,7 @@ impl Inventory {
         if entry.is_exhausted(ending) {
             entry.retries.missed(self.deliveries);
         }
-        let is_probe =
-            is_doubted_expiry || entry.awaits_an_answer() && newest_awaiting <= Some(slot);
-        entry.due_at = now + entry.wait(now, is_probe);
+        entry.due_at = now + entry.wait(now, is_doubted_expiry);
         // Peers with a later deadline deny nothing for longer, which must not look like a cut.
         if entry.search == Stage::Missed
             && entry.header.is_none()
