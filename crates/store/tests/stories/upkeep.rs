@@ -89,10 +89,7 @@ fn slots_in_which_the_chain_accepted_no_blob_are_not_waited_for() {
     net.wipe(0);
     (0..3).for_each(|slot| net.give(0, Input::Decided { slot, accepted: None }));
     net.run_until(31);
-    assert!(matches!(net.hosts[0].backlog, Backlog { pending: 0, lost: 0, unsure: 3, .. }));
-    // A search that loses an answer waits 1.5 s for it.
-    net.run_until(32);
-    assert_eq!(net.hosts[0].backlog.searching, 0);
+    assert_eq!(net.hosts[0].backlog, Backlog { unsure: 3, ..RESTORED });
     net.run_until(71);
     assert_eq!(net.hosts[0].backlog, RESTORED, "all validators have denied them");
 }
