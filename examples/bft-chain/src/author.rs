@@ -1,13 +1,13 @@
 //! One validator's own view of the open slot: the votes and endorsements that it has collected,
 //! the block that it would make of them, and whether it would support somebody else's.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ed25519_dalek::SigningKey;
 
 use crate::block::{Blob, BlobVote, Block, Change, Endorsement, Signatures};
-use crate::chain::{Chain, commitment_to};
+use crate::chain::{Chain, Slot, commitment_to};
 use crate::slashing::Equivocation;
 use crate::types::{Hash, Height, Member, Number, Signature, Time, digest, sign};
 
@@ -20,10 +20,10 @@ const SKEW_MAX: Duration = Duration::from_secs(1);
 pub struct Author {
     pub number: Number,
     key: SigningKey,
-    /// The first vote of each member. All are for the open slot.
-    votes: BTreeMap<Number, BlobVote>,
-    /// The latest slot in which this validator's own node has said "available".
-    available: Option<Height>,
+    /// The first vote of each member in each undecided slot.
+    votes: BTreeMap<(Height, Number), BlobVote>,
+    /// The undecided slots in which this validator's own node has said "available".
+    available: BTreeSet<Height>,
     /// The latest endorsement of each validator.
     endorsements: BTreeMap<Number, Endorsement>,
     /// Proof against each builder that has yet to be slashed for it.
@@ -32,19 +32,21 @@ pub struct Author {
 
 impl Author {
     pub fn new(number: Number, key: SigningKey) -> Self {
-        let (votes, endorsements, equivocations) = Default::default();
-        Self { number, key, votes, available: None, endorsements, equivocations }
+        let (votes, available, endorsements, equivocations) = Default::default();
+        Self { number, key, votes, available, endorsements, equivocations }
     }
 
     /// Notes that this validator's own node has said "available" in `slot`.
     pub fn note_available(&mut self, slot: Height) {
-        self.available = self.available.max(Some(slot));
+        self.available.insert(slot);
     }
 
     /// Keeps `vote`, if it is valid and on time.
     pub fn add_vote(&mut self, chain: &Chain, vote: BlobVote, now: Time) {
-        if now < self.votes_due(chain) && chain.is_valid_vote(&vote) {
-            self.votes.entry(vote.validator).or_insert(vote);
+        let slot = chain.undecided_slot(vote.slot);
+        if slot.is_some_and(|slot| now < self.votes_due(chain, slot)) && chain.is_valid_vote(&vote)
+        {
+            self.votes.entry((vote.slot, vote.validator)).or_insert(vote);
         }
     }
 
@@ -64,7 +66,9 @@ impl Author {
 
     /// Forgets what was collected for the slot that has just been decided.
     pub fn move_on(&mut self, chain: &Chain) {
-        self.votes.clear();
+        let open = chain.open_slot().slot;
+        self.votes.retain(|&(slot, _), _| slot >= open);
+        self.available.retain(|&slot| slot >= open);
         self.equivocations.retain(|_, proof| chain.offender(proof).is_ok());
         self.endorsements.retain(|_, endorsement| chain.is_valid_endorsement(endorsement));
     }
@@ -79,7 +83,7 @@ impl Author {
 
     /// Whether the open slot can be decided: it has a quorum, or will never have one.
     pub fn is_ready(&self, chain: &Chain, now: Time) -> bool {
-        now >= self.votes_due(chain) || self.blob(chain).is_some()
+        now >= self.votes_due(chain, chain.open_slot()) || self.blob(chain).is_some()
     }
 
     /// Makes the next block. A slot that is decided late delays the next, so that nodes still get
@@ -111,14 +115,19 @@ impl Author {
 
     /// When to stop waiting for votes. If the blob seems to be out, members who do not hold it yet
     /// are fetching it, and get until the end of the slot. Otherwise no time is lost on them.
-    fn votes_due(&self, chain: &Chain) -> Time {
-        let (slot, timing) = (chain.open_slot(), chain.timing());
+    fn votes_due(&self, chain: &Chain, slot: &Slot) -> Time {
+        let timing = chain.timing();
         slot.start
-            + if self.available == Some(slot.slot) { timing.confirming() } else { timing.voting() }
+            + if self.available.contains(&slot.slot) {
+                timing.confirming()
+            } else {
+                timing.voting()
+            }
     }
 
     fn blob(&self, chain: &Chain) -> Option<Blob> {
-        let votes = self.votes.values().map(|it| (it.header, it.validator, it.signature));
+        let votes = self.votes.values().filter(|vote| vote.slot == chain.open_slot().slot);
+        let votes = votes.map(|it| (it.header, it.validator, it.signature));
         let mut blobs = group(votes).map(|(header, votes)| Blob { header, votes });
         blobs.find(|blob| chain.has_quorum(blob))
     }
@@ -137,7 +146,7 @@ impl Author {
 }
 
 fn next_start(chain: &Chain, now: Time) -> Time {
-    (chain.open_slot().start + chain.timing().slot()).max(now + ROUND + chain.timing().notice())
+    (chain.last_slot().start + chain.timing().slot()).max(now + ROUND + chain.timing().notice())
 }
 
 /// Gathers signatures by the statement that they are on.

@@ -23,7 +23,7 @@ pub struct Block {
     pub change: Option<Change>,
     /// Proof against a builder, which loses its bond and its turns.
     pub slashing: Option<Equivocation>,
-    /// When the next slot starts.
+    /// When the slot starts that this block opens.
     pub next_start: Time,
     /// The secret whose hash was `commitment` in the author's last block. It stirs the randomness.
     pub reveal: Option<Hash>,

@@ -8,11 +8,16 @@
 //! in a block rests on the blob itself, anybody can check that block alone, and a validator whose
 //! own link is flooded cannot stall the chain by its doubts.
 
+use std::collections::BTreeMap;
+
 use serde::Deserialize;
 
 use crate::block::BlobVote;
 use crate::slashing::Equivocation;
 use crate::types::{Hash, Height};
+
+/// How many slots it remembers: more than can be open at once.
+const KEPT: usize = 4;
 
 /// What a member learns from its own node.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -40,12 +45,12 @@ struct Confirmed {
     header: Hash,
 }
 
-/// A node's latest vote, and what there is to back it.
+/// A node's latest votes, and what there is to back them.
 #[derive(Default)]
 pub struct Escrow {
-    vote: Option<BlobVote>,
-    /// The latest blob that the node holds.
-    backed: Option<(Height, Hash)>,
+    votes: BTreeMap<Height, BlobVote>,
+    /// The latest blobs that the node holds.
+    backed: BTreeMap<Height, Hash>,
 }
 
 impl Escrow {
@@ -59,31 +64,35 @@ impl Escrow {
             {
                 findings.push(Finding::Available(slot));
                 if ground == "held" {
-                    self.back(slot, header);
+                    keep(&mut self.backed, slot, header);
                 }
             }
             "confirmation" if let Ok(Confirmed { slot, header }) = serde_json::from_str(data) => {
-                self.back(slot, header);
+                keep(&mut self.backed, slot, header);
             }
-            "vote" if let Ok(vote) = serde_json::from_str(data) => self.vote = Some(vote),
+            "vote" if let Ok(vote) = serde_json::from_str::<BlobVote>(data) => {
+                keep(&mut self.votes, vote.slot, vote);
+            }
             "evidence" if let Ok(proof) = serde_json::from_str(data) => {
                 findings.push(Finding::Equivocation(proof));
             }
             _ => {}
         }
-        let released = self.vote.take_if(|vote| self.backed == Some((vote.slot, vote.header)));
-        findings.extend(released.map(Finding::Vote));
+        let is_backed =
+            |slot: &Height, vote: &mut BlobVote| self.backed.get(slot) == Some(&vote.header);
+        findings.extend(self.votes.extract_if(.., is_backed).map(|(_, vote)| Finding::Vote(vote)));
         findings
     }
 
-    /// The slot of the vote that is being held back, if there is one.
-    pub fn awaited(&self) -> Option<Height> {
-        self.vote.map(|vote| vote.slot)
+    /// The slots of the votes that are being held back.
+    pub fn awaited(&self) -> Vec<Height> {
+        self.votes.keys().copied().collect()
     }
+}
 
-    fn back(&mut self, slot: Height, header: Hash) {
-        if self.backed.is_none_or(|(latest, _)| latest <= slot) {
-            self.backed = Some((slot, header));
-        }
+fn keep<T>(by_slot: &mut BTreeMap<Height, T>, slot: Height, value: T) {
+    by_slot.insert(slot, value);
+    if by_slot.len() > KEPT {
+        by_slot.pop_first();
     }
 }

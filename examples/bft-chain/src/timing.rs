@@ -13,6 +13,8 @@ const GOSSIP: Duration = Duration::from_millis(300);
 pub struct Timing {
     pub slot_ms: u64,
     pub deadline_ms: u64,
+    /// It must be given if slots overlap. Otherwise a slot is announced at the deadline before it.
+    pub notice_ms: Option<u64>,
 }
 
 impl Default for Timing {
@@ -23,7 +25,7 @@ impl Default for Timing {
 
 impl Timing {
     /// Larkspur's own default.
-    pub const DEFAULT: Self = Self { slot_ms: 12_000, deadline_ms: 4000 };
+    pub const DEFAULT: Self = Self { slot_ms: 12_000, deadline_ms: 4000, notice_ms: None };
 
     /// The least time from one slot's start to the next.
     pub const fn slot(self) -> Duration {
@@ -32,7 +34,16 @@ impl Timing {
 
     /// How long before its start a slot is announced to a node.
     pub const fn notice(self) -> Duration {
-        Duration::from_millis(self.slot_ms.saturating_sub(self.deadline_ms))
+        Duration::from_millis(match self.notice_ms {
+            Some(given) => given,
+            None => self.slot_ms.saturating_sub(self.deadline_ms),
+        })
+    }
+
+    /// How many slots are open at once. The block that decides slot N opens the slot so many later,
+    /// which is the first whose announcement is not due before N's deadline.
+    pub const fn slots_open(self) -> u64 {
+        (self.notice().as_millis() as u64 + self.deadline_ms).div_ceil(self.slot_ms)
     }
 
     /// How long after a slot's start its votes are due.
@@ -42,7 +53,9 @@ impl Timing {
 
     /// How long after a slot's start a vote is due that had to wait for its node to confirm the blob.
     pub const fn confirming(self) -> Duration {
-        self.slot().saturating_add(GOSSIP)
+        let at_least = self.deadline_ms + 1000;
+        let end_ms = if self.slot_ms > at_least { self.slot_ms } else { at_least };
+        Duration::from_millis(end_ms).saturating_add(GOSSIP)
     }
 
     /// The slots of the hour for which a node keeps blobs.
