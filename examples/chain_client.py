@@ -19,9 +19,11 @@ import itertools
 import json
 import math
 import os
+import queue
 import sqlite3
 import threading
 import time
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 from urllib.parse import urlsplit
@@ -307,12 +309,36 @@ class Chain:
 
     def run_slot(self):
         """Announces and decides the next slot, and returns its votes once the deadline has passed."""
+        slot = self.announce_slot()
+        self.decide_slot(slot)
+        return self.final_votes(slot)
+
+    def run_slots(self, count: int) -> Iterator[list[dict[str, Any]]]:
+        """The same for so many slots, which may overlap: no announcement waits for a decision."""
+        announced: queue.Queue[dict[str, Any]] = queue.Queue()
+        decided: queue.Queue[dict[str, Any]] = queue.Queue()
+
+        def announce() -> None:
+            for _ in range(count):
+                announced.put(self.announce_slot())
+
+        def decide() -> None:
+            for _ in range(count):
+                self.decide_slot(slot := announced.get())
+                decided.put(slot)
+
+        for work in announce, decide:
+            threading.Thread(target=work, daemon=True).start()
+        for _ in range(count):
+            yield self.final_votes(decided.get())
+
+    def announce_slot(self) -> dict[str, Any]:
+        """Waits until the next slot is due to be announced, and makes it up."""
         slot_s, notice_s = self.seconds("slot", SLOT_S), self.seconds("notice", NOTICE_S)
         self.genesis = self.genesis or int(time.time() + notice_s) + 1
         if slot_s != self.slot_s and self.slots:
             self.genesis += (len(self.slots) - 1) * (self.slot_s - slot_s)
         start, self.slot_s = self.genesis + len(self.slots) * slot_s, slot_s
-        deadline = start + self.seconds("deadline", DEADLINE_S)
         time.sleep(max(0, start - notice_s - time.time()))
         number, self.next_number = self.next_number, self.next_number + 1
         randomness = os.urandom(32)
@@ -326,15 +352,29 @@ class Chain:
             "committee": [str(validator) for validator in committee],
             "builder": self.builder,
         }
-        previous = self.slots[-1]["slot"] if self.slots else None
         with self.changed:
             self.slots.append(slot)
             self.changed.notify_all()
-            accepted = self.changed.wait_for(lambda: self.certificate(number), deadline - time.time())
+        return slot
+
+    def time_left(self, slot: dict[str, Any]) -> float:
+        """The seconds until the deadline of `slot`."""
+        deadline = int(slot["start_unix_us"]) / 1e6 + self.seconds("deadline", DEADLINE_S)
+        return max(0.0, deadline - time.time())
+
+    def decide_slot(self, slot: dict[str, Any]) -> None:
+        """Waits for a quorum or for the deadline. Slots are decided in their order."""
+        with self.changed:
+            earlier = (other["slot"] for other in reversed(self.slots) if int(other["slot"]) < int(slot["slot"]))
+            previous = next(earlier, None)
+            accepted = self.changed.wait_for(lambda: self.certificate(int(slot["slot"])), self.time_left(slot))
             self.decisions[slot["slot"]] = {"slot": slot, "previous": previous, "accepted": accepted}
             self.changed.notify_all()
-        time.sleep(max(0, deadline - time.time()))
-        return list(self.votes.get(number, {}).values())
+
+    def final_votes(self, slot: dict[str, Any]) -> list[dict[str, Any]]:
+        """Waits for the deadline of `slot`, and returns its votes."""
+        time.sleep(self.time_left(slot))
+        return list(self.votes.get(int(slot["slot"]), {}).values())
 
 
 def main():
@@ -348,8 +388,8 @@ def main():
     secret = bytes.fromhex(arguments.jwt_secret.read_text().strip().removeprefix("0x"))
     nodes = [Node(url, secret) for url in arguments.nodes]
     chain = Chain(Node(arguments.builder, secret), nodes, version=arguments.protocol_version)
-    for slot in range(arguments.slots):
-        available = sum(vote["available"] for vote in chain.run_slot())
+    for slot, votes in enumerate(chain.run_slots(arguments.slots)):
+        available = sum(vote["available"] for vote in votes)
         print(f"slot {slot}: {available} of {chain.network['committee']} voted available,",
               "so its blob is accepted" if chain.decisions[str(slot)]["accepted"] else "so it has no blob")
 

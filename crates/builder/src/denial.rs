@@ -9,6 +9,9 @@
 //! - during a *pause*, which is the few slots after anybody's failure. Builders who take turns
 //!   then lose one slot between them, where each would otherwise have to find out for itself.
 //!
+//! Where slots overlap, a builder hears of a failure only after the next slot or two have begun. Those are
+//! lost with it, and count as one failure.
+//!
 //! Both depend on nothing but the chain's decisions, which a restarted builder is given again.
 //! `journal/outlasting-denial.md` has the policies that lost.
 
@@ -16,7 +19,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
 use larkspur_sizing::holdable::Holdable;
-use larkspur_wire::{Network, PublicKey, ValidatorSet};
+use larkspur_wire::{Network, PublicKey, Timing, ValidatorSet};
 
 /// The length of a pause, in slots, after a lone failure. Most of those are a builder's mishap.
 const SHORT_PAUSE: usize = 1;
@@ -65,6 +68,8 @@ pub(super) struct Outcome {
 #[derive(Debug)]
 pub(super) struct Outcomes {
     own_key: PublicKey,
+    /// How many later slots can begin before a slot's failure is known.
+    lag: usize,
     /// This builder's last slot, however long ago that was, and whether its blob was accepted.
     own_last: Option<(u64, bool)>,
     latest: BTreeMap<u64, Outcome>,
@@ -74,8 +79,9 @@ pub(super) struct Outcomes {
 
 impl Outcomes {
     /// No outcomes yet, for the builder whose key is `own_key`.
-    pub fn new(own_key: PublicKey) -> Self {
-        Self { own_key, own_last: None, latest: BTreeMap::new(), newest_set: None }
+    pub fn new(own_key: PublicKey, timing: Timing) -> Self {
+        let lag = timing.slots_running() - 1;
+        Self { own_key, lag, own_last: None, latest: BTreeMap::new(), newest_set: None }
     }
 
     /// Notes a slot's outcome, and tells whether that changes anything. They may come in any order.
@@ -123,7 +129,8 @@ impl Outcomes {
         let mut failures =
             (0..newest_first.len()).filter(|&age| may_be_denial(&newest_first[age..]));
         let Some(age) = failures.next() else { return 0 };
-        let follows_another = failures.next().is_some_and(|older| older - age <= FOLLOWS_WITHIN);
+        let follows_another =
+            failures.next().is_some_and(|older| older - age <= FOLLOWS_WITHIN + 2 * self.lag);
         (if follows_another { LONG_PAUSE } else { SHORT_PAUSE }).saturating_sub(age)
     }
 }
@@ -148,14 +155,29 @@ mod tests {
     /// `fails` is given the slot, its builder and whether the blob is full. In the result a slot is
     /// `F` if a full blob was accepted, `s` if a small one was, and `-` if none was.
     fn run(slots: usize, builders: usize, fails: impl Fn(usize, usize, bool) -> bool) -> String {
+        run_with(Timing::DEFAULT, (slots, builders), fails)
+    }
+
+    /// The same on a chain with this `timing`, which decides each slot at its end.
+    fn run_with(
+        timing: Timing,
+        (slots, builders): (usize, usize),
+        fails: impl Fn(usize, usize, bool) -> bool,
+    ) -> String {
+        let mut undecided = std::collections::VecDeque::new();
         let key = |builder: usize| PublicKey(*blake3::hash(&builder.to_le_bytes()).as_bytes());
-        let mut all = Vec::from_iter((0..builders).map(|builder| Outcomes::new(key(builder))));
+        let mut all =
+            Vec::from_iter((0..builders).map(|builder| Outcomes::new(key(builder), timing)));
         let slot = |slot: usize| {
             let builder = slot % builders;
             let is_full = all[builder].small_blobs() == 0;
             let is_accepted = !fails(slot, builder, is_full);
             let outcome = Outcome { builder: key(builder), is_accepted };
-            all.iter_mut().for_each(|outcomes| _ = outcomes.add(slot as u64, outcome));
+            undecided.push_back((slot as u64, outcome));
+            if undecided.len() == timing.slots_running() {
+                let (slot, outcome) = undecided.pop_front().unwrap();
+                all.iter_mut().for_each(|outcomes| _ = outcomes.add(slot, outcome));
+            }
             match (is_accepted, is_full) {
                 (true, true) => 'F',
                 (true, false) => 's',
@@ -185,6 +207,18 @@ mod tests {
                 let accepted = slots[..end].matches('s').count();
                 assert!(end % 20 != 0 || 4 * accepted >= 3 * end, "{builders} builders: {slots}");
             }
+        }
+    }
+
+    #[test]
+    fn denial_is_outlasted_where_slots_overlap() {
+        for (deadline, builders) in
+            [3000, 6000].into_iter().flat_map(|ms| (1..=30).map(move |n| (ms, n)))
+        {
+            let timing = Timing::new(3000, deadline, Some(3000), 3600).unwrap();
+            let slots = run_with(timing, (412, builders), |slot, _, is_full| is_full && slot < 400);
+            assert!(slots[400..].contains('F'), "{builders} builders: {slots}");
+            assert!(3 * slots.matches('s').count() >= 2 * 400, "{builders} builders: {slots}");
         }
     }
 

@@ -91,7 +91,7 @@ impl OfferServer {
         let uploads = Uploads::new(payload_bytes_max(side), 8);
         let passes = Mutex::default();
         let queue = Mutex::new(Queue::new(side, timing));
-        let outcomes = Mutex::new(Outcomes::new(SecretKey::from_seed(seed).public()));
+        let outcomes = Mutex::new(Outcomes::new(SecretKey::from_seed(seed).public(), timing));
         let server = Arc::new(Self { passes, uploads, queue, fallback: fallback.into(), outcomes });
         server.set_gateways(gateways);
         let routes = Router::new().route("/offers/{client}/{digest}", put(offer));

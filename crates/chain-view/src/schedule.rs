@@ -59,9 +59,12 @@ impl Schedule {
         self.early_announcements >= 2
     }
 
-    /// Whether a slot is being decided at `now`, so that all other traffic should wait.
+    /// Whether a slot is being decided at `now`, so that all other traffic should wait. Where slots overlap
+    /// one always is, so the last second before each start then counts as free, and nothing waits for good.
     pub fn is_deciding(&self, now: Time) -> bool {
-        self.slots.values().rev().take(2).any(|info| (info.start..info.deadline()).contains(&now))
+        let busy_for = |timing: Timing| timing.deadline() - timing.overlap();
+        let mut latest = self.slots.values().rev().take(2);
+        latest.any(|info| (info.start..info.start + busy_for(info.timing)).contains(&now))
     }
 
     /// The validator set of the latest slot, or the first set if no slot has been announced.
@@ -111,7 +114,7 @@ impl Schedule {
     }
 
     fn insert(&mut self, now: Time, info: &Arc<SlotInfo>) {
-        self.expect_no_slot_before(now, info.end());
+        self.expect_no_slot_before(now, info.next_start());
         self.sets.insert(info.validators.first_slot(), info.validators.clone());
         self.slots.insert(info.slot, info.clone());
         // A slot is remembered for a little longer than it is served.

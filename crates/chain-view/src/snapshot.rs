@@ -61,8 +61,8 @@ pub struct Snapshot {
     pub log: LogCopy,
     /// The votes of this run, by slot.
     pub votes: BTreeMap<u64, Vote>,
-    /// The voter and the header of the latest vote that the consensus client has to sign, with its slot.
-    pub vote_due: Option<(u64, Validator, HeaderId)>,
+    /// The voter and the header of each vote that the consensus client has had to sign, by slot.
+    pub votes_due: BTreeMap<u64, (Validator, HeaderId)>,
     /// The latest evidence that this run has found, which the disk may not have yet.
     pub evidence: BTreeMap<(u64, Offence), Arc<Evidence>>,
     /// The slots whose blob this run has tried to fetch, or found on its disk.

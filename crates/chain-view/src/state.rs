@@ -222,7 +222,10 @@ impl NodeState {
                 if snapshot.decisions.latest().is_some_and(|latest| latest.info.slot == slot) {
                     let announced = snapshot.schedule.slots.values().next_back();
                     let lag = announced.map(|it| it.start.since(decision.info.start));
-                    snapshot.finality.advance(lag.unwrap_or_default(), decision.info.timing.slot());
+                    // Where slots overlap, a rejection comes that much later, however quick this one was.
+                    let timing = decision.info.timing;
+                    let lag = lag.unwrap_or_default().max(timing.overlap());
+                    snapshot.finality.advance(lag, timing.slot());
                 }
             }
             outcome == Ok(true)
@@ -298,7 +301,7 @@ impl Observer for NodeState {
             output
         {
             tracing::info!(slot, "asked the consensus client to sign the vote");
-            self.update(|snapshot| snapshot.vote_due = Some((slot, voter, header)));
+            self.update(|snapshot| keep(&mut snapshot.votes_due, slot, (voter, header)));
             _ = self.notices.send(Notice::VoteDue(slot, voter, header));
         } else if let Output::Disk(DiskRequest::SaveEvidence { slot, evidence }) = output {
             larkspur_store::evidence::warn_of(*slot, evidence);

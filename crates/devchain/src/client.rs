@@ -99,7 +99,7 @@ impl ChainClient {
     /// Opens a stream that has a frame for each slot, and gives it with its codec.
     fn open_slots(&self, request: &Request) -> io::Result<(TcpStream, SlotCodec)> {
         let timing = self.network()?.timing;
-        Ok((self.open(request, timing.slot().mul_f64(SILENT_SLOTS_MAX))?, SlotCodec::new(timing)))
+        Ok((self.open(request, timing.span().mul_f64(SILENT_SLOTS_MAX))?, SlotCodec::new(timing)))
     }
 
     /// Starts a thread that runs `listen` again after every failure.

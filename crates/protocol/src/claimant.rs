@@ -23,7 +23,7 @@ use crate::endpoint::Env;
 use crate::tuning::claims::{
     DOUBLINGS_MAX, HEAD_START_IN, REGISTRARS, RUNS_KEPT, TRIES_MAX, TRY_GAPS,
 };
-use crate::tuning::slot::SLOTS_LIVE_MAX;
+use crate::tuning::slot::slots_live_max;
 
 /// The step between a validator's registrars in the list of a set. It is a prime above any set's size,
 /// so the steps reach everybody, and it keeps neighbours, who may share a host, apart.
@@ -152,7 +152,7 @@ impl Claimant {
         };
         let claims_at = head_start.min(env.steady_at(info.start) - round_trip).max(now);
         let asks_again_at = Some(claims_at - round_trip).filter(|&at| at > now);
-        if self.rounds.len() == SLOTS_LIVE_MAX {
+        if self.rounds.len() == slots_live_max(timing) {
             self.rounds.pop_front();
         }
         self.rounds.push_back(Round {
@@ -248,7 +248,7 @@ impl Claimant {
                 round.asking = Asking::new(env);
             }
             if round.claims_at.take_if(|at| *at <= now).is_some() {
-                self.own.until = self.own.until.max(round.info.end());
+                self.own.until = self.own.until.max(round.info.next_start());
                 (self.is_holder, self.may_be_replaced) = (true, false);
                 env.must_tell_everybody |= std::mem::take(&mut self.has_seen_twin);
                 round.asking = Asking::new(env);

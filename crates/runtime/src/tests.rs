@@ -4,7 +4,7 @@ use std::sync::mpsc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use larkspur_protocol::{Counters, Job, Screen, Work};
+use larkspur_protocol::{Counters, Job, Screen, Seeding, Work};
 use larkspur_wire::{
     Channel, Identity, Keys, Message, Purpose, SecretKey, Validator, ValidatorSet,
 };
@@ -138,7 +138,8 @@ fn behind_a_screen_the_loop_gets_one_done_from_each_validator_and_nothing_else()
     let (builder, chain, client) = (Validator(0), [2; 32], client());
     let member = |it: u32| Identity { validator: Validator(it), key: keys[it as usize].public() };
     let validators = Arc::new(ValidatorSet::new(0, [1, 2].map(member)).unwrap());
-    let screen = Screen::new(chain, (7, validators), (builder, keys[0].clone()));
+    let seeding = Seeding { first: 7, last: 7, has_next: false };
+    let screen = Screen::new((chain, [validators]), (seeding, 7), (builder, keys[0].clone()));
     let said = |sender, key: usize, nonce, message| {
         let secret = keys[key].shared(&keys[0].public()).unwrap();
         Channel { secret, chain, sender: Validator(sender), recipient: builder }

@@ -20,9 +20,13 @@ const PAUSE_SLOTS_MAX: u32 = 3;
 /// The longest pause between two looks at something that is in order.
 const LOOK_EVERY_MAX: Duration = Duration::from_mins(10);
 
-/// Waits until no slot is being decided, or is about to be.
+/// Waits until no slot is being decided, or is about to be. Where slots overlap there is no such time, and
+/// only the work's low priority keeps it out of their way.
 pub(crate) async fn wait_for_lull(state: &NodeState) {
     let timing = state.timing();
+    if timing.overlaps() {
+        return;
+    }
     let lead = LEAD.min((timing.slot() - timing.deadline()) / 2);
     let is_deciding = |time| state.read(|snapshot| snapshot.schedule.is_deciding(time));
     while is_deciding(system_time()) || is_deciding(system_time() + lead) {

@@ -261,11 +261,14 @@ pub fn builder_uplink(network: &Network) -> u64 {
 
 /// The seconds that a step has in a slot of `network`, if it has `default_s` with the default deadline. Hops
 /// and syncs take as long whatever the deadline, so the step gains or loses the whole difference. A chain
-/// that leaves it under a quarter of the deadline must have shorter hops than the world has.
+/// that leaves it under a quarter of the deadline must have shorter hops than the world has. Where slots
+/// overlap, no step has more than a slot's length, since the next slot needs the same link.
 pub(crate) fn usable_s(network: &Network, default_s: f64) -> f64 {
     let [deadline_s, usual_s] =
         [network.timing, Timing::DEFAULT].map(|timing| timing.deadline().as_secs_f64());
-    (default_s + (deadline_s - usual_s)).max(deadline_s / 4.0)
+    (default_s + (deadline_s - usual_s))
+        .max(deadline_s / 4.0)
+        .min(network.timing.slot().as_secs_f64())
 }
 
 /// The share of the validators that neither collude nor are down, at the least.

@@ -10,10 +10,10 @@ use std::time::Duration;
 /// one can cost a node its "available", and cannot fool it.
 pub const ROUND_TRIP_MAX: Duration = Duration::from_millis(400);
 
-/// The shortest deadline, notice, and time from a deadline to the next slot, in milliseconds. Each has to
+/// The shortest deadline, notice, and time from a deadline to its slot's end, in milliseconds. Each has to
 /// hold two of the slowest round trips.
 const PHASE_MS_MIN: u64 = 1000;
-/// The longest slot, in milliseconds. Times within a slot travel as 16 bits.
+/// The longest slot and the latest deadline, in milliseconds. Times within a slot travel as 16 bits.
 const SLOT_MS_MAX: u64 = 60_000;
 /// The shortest custody period, in seconds.
 const CUSTODY_S_MIN: u64 = 3600;
@@ -51,12 +51,12 @@ impl Timing {
     pub const SLOT_MAX: Duration = Duration::from_millis(SLOT_MS_MAX);
 
     /// The timing with these parameters. With no `notice_ms`, a slot is announced at the deadline of the
-    /// slot before it.
+    /// slot before it, which must then leave a second of notice.
     ///
     /// | Parameter | Least | Most |
     /// |---|---|---|
     /// | slot | 2 s | 60 s |
-    /// | deadline | 1 s | 1 s less than the slot |
+    /// | deadline | 1 s | two slots, and 60 s |
     /// | notice | 1 s | the slot |
     /// | custody | an hour | 7,200 slots |
     pub fn new(
@@ -79,14 +79,21 @@ impl Timing {
             deadline_ms: within(
                 "deadline_ms",
                 deadline_ms,
-                PHASE_MS_MIN..=slot_ms - PHASE_MS_MIN,
-                "a verdict needs a second, and custodians need another before the next slot",
+                PHASE_MS_MIN..=SLOT_MS_MAX.min(2 * slot_ms),
+                "a verdict needs a second, and is due within two slots and within a minute",
             )?,
             notice_ms: within(
                 "notice_ms",
-                notice_ms.unwrap_or(slot_ms - deadline_ms),
+                notice_ms.unwrap_or(slot_ms.saturating_sub(deadline_ms)),
                 PHASE_MS_MIN..=slot_ms,
-                "nodes need a second to greet each other, and prepare for one slot at a time",
+                match notice_ms {
+                    Some(_) => {
+                        "nodes need a second to greet each other, and prepare for one slot at a time"
+                    }
+                    None => {
+                        "it must be given unless the deadline is a second or more before the next slot"
+                    }
+                },
             )?,
             custody_s: within(
                 "custody_s",
@@ -110,6 +117,34 @@ impl Timing {
     /// How long before a slot's start its randomness and committee become known.
     pub const fn notice(self) -> Duration {
         Duration::from_millis(self.notice_ms as u64)
+    }
+
+    /// How long after its start a slot *ends*: when the next can start, or a second after its deadline if
+    /// that is later. Custodians complete their rows in that second.
+    pub fn span(self) -> Duration {
+        self.slot().max(self.deadline() + Duration::from_millis(PHASE_MS_MIN))
+    }
+
+    /// For how long a slot may go on after the next has started.
+    pub fn overlap(self) -> Duration {
+        self.span() - self.slot()
+    }
+
+    /// Whether the next slot can start before one has ended. No time is then free of slots, so nothing
+    /// may wait for such a time.
+    pub fn overlaps(self) -> bool {
+        !self.overlap().is_zero()
+    }
+
+    /// The most slots that have started and have not ended.
+    pub fn slots_running(self) -> usize {
+        self.slots_in(self.span())
+    }
+
+    /// The most slots that have been announced and have not reached their deadline. So when slot `n` is
+    /// announced, `n` less this is the latest whose deadline has passed.
+    pub fn slots_open(self) -> usize {
+        self.slots_in(self.notice() + self.deadline())
     }
 
     /// How long after a slot's start custodians serve its lines.

@@ -210,6 +210,13 @@ impl Case<'_> {
         None
     }
 
+    /// Whether it leaves the slot of `info` alone, at random. Where slots overlap, a lost offer is known only
+    /// some slots later. A retry at that fixed distance could meet the same bad builder every time.
+    fn sits_out(&self, chain: &Chain, info: &SlotInfo) -> bool {
+        let has_waited = self.findings.offered.is_some_and(|offered| offered + 1 < info.slot);
+        chain.timing.overlaps() && has_waited && info.randomness[0] & 1 == 1
+    }
+
     /// Its next step, behind the puts `before` it in its line. If it `leads` others, they need time for their uploads too.
     fn step(&self, chain: &Chain, before: Option<Line>, leads: bool) -> Step {
         let (put, findings) = (self.put(), self.findings);
@@ -252,7 +259,7 @@ impl Case<'_> {
         let mut open =
             chain.announced.range(first..).map(|(_, info)| info).rev().take_while(is_open);
         let (info, after) = match before {
-            None => (open.last(), None),
+            None => (open.last().filter(|info| !self.sits_out(chain, info)), None),
             Some(Line::Offered(digest, slot)) if self.is_marked => {
                 (open.find(|info| info.slot == slot), Some(digest))
             }

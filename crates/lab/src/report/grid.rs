@@ -35,7 +35,7 @@ fn moments(slot: &Breakdown) -> Vec<i64> {
     };
     let columns = during(&slot.columns, &[3, 20, 50, 80, 100], micros(slot.timing.deadline()));
     let mut moments =
-        [columns, during(&slot.rows, &[15, 50, 100], micros(slot.timing.slot()))].concat();
+        [columns, during(&slot.rows, &[15, 50, 100], micros(slot.timing.span()))].concat();
     moments.sort_unstable();
     moments.dedup();
     moments

@@ -23,7 +23,8 @@ pub struct Chain {
     /// How long after a slot's start a verdict must be durable.
     #[default(Timing::DEFAULT.deadline().as_millis() as u64)]
     pub deadline_ms: u64,
-    /// How long before its start a slot is announced. By default that is at the deadline of the slot before.
+    /// How long before its start a slot is announced. By default that is at the deadline of the slot before,
+    /// so it must be given if slots overlap.
     pub notice_ms: Option<u64>,
     /// How long custodians serve a slot's lines.
     #[default(Timing::DEFAULT.custody().as_secs())]

@@ -29,7 +29,7 @@ pub(super) struct Driver {
     slots: Option<u64>,
     /// The headers that honest nodes vouched for and that are still to be rebuilt, by slot.
     owed: BTreeSet<(u64, HeaderId)>,
-    /// How many honest nodes vouched for each header in the period that has just ended.
+    /// How many honest nodes vouched for each header of the slots that have yet to be decided.
     vouches: BTreeMap<(u64, HeaderId), usize>,
     readers: u32,
     /// The lab's own entries, for the period just planned.
@@ -54,11 +54,10 @@ impl Driver {
 
     /// Takes note of the blobs that honest nodes have vouched for or confirmed in the last period.
     pub(super) fn owe(&mut self, probes: &[Probes]) {
-        self.vouches.clear();
         for &vouch in probes.iter().flat_map(|it| &it.vouched) {
             *self.vouches.entry(vouch).or_default() += 1;
         }
-        self.owed.extend(self.vouches.keys().chain(probes.iter().flat_map(|it| &it.confirmed)));
+        self.owed.extend(probes.iter().flat_map(|it| it.vouched.iter().chain(&it.confirmed)));
     }
 
     /// When the last slot ends or the last audit is due.
@@ -81,7 +80,9 @@ impl Driver {
         if let Some(slot) = next.checked_sub(1).filter(|&slot| self.has_slot(slot)) {
             self.run_slot(engine, slot);
         }
-        if let Some(slot) = next.checked_sub(2).filter(|&slot| self.has_slot(slot)) {
+        // A slot is decided at the start of the first period after its deadline.
+        let periods = 1 + self.timing.slots_in(self.timing.deadline()) as u64;
+        if let Some(slot) = next.checked_sub(periods).filter(|&slot| self.has_slot(slot)) {
             self.decide(engine, slot, period.start);
         }
         strike(engine, period);
@@ -111,9 +112,10 @@ impl Driver {
     }
 
     /// Has the chain accept the header of `slot` that most honest nodes vouched for, if any did.
-    fn decide(&self, engine: &mut Engine, slot: u64, now: Duration) {
+    fn decide(&mut self, engine: &mut Engine, slot: u64, now: Duration) {
         let vouches = self.vouches.iter().filter(|((it, _), _)| *it == slot);
         let accepted = vouches.max_by_key(|(_, count)| **count).map(|((_, header), _)| *header);
+        self.vouches.retain(|&(other, _), _| other > slot);
         engine.shared.decisions.insert(slot, accepted);
         for node in 0..engine.shared.population().nodes() {
             engine.schedule(Who::Node(node), now, HostEvent::Decide(slot, accepted));
@@ -157,9 +159,8 @@ impl Driver {
     /// Rebuilds what honest nodes vouched for, oldest first.
     fn rebuild(&mut self, engine: &mut Engine, period: &Range<Duration>) {
         let faults_passed = engine.shared.population().faults_passed().unwrap_or_default();
-        let settled = self
-            .slots
-            .map_or(Duration::MAX, |slots| self.timing.slot_start(slots).max(faults_passed));
+        let end = |slots| self.timing.slot_start(slots) + self.timing.overlap();
+        let settled = self.slots.map_or(Duration::MAX, |slots| end(slots).max(faults_passed));
         let mut at = period.start;
         while let Some(&(slot, header)) = self.owed.first() {
             at = at.max(settled.min(self.timing.slot_start(slot) + REBUILD_AGE_MAX));

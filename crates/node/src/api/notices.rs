@@ -69,7 +69,7 @@ async fn verdict(
 
 /// Streams verdicts, votes and confirmations as they happen. A client that falls behind loses its
 /// stream, so it never misses an event without knowing it. A new stream starts with what has
-/// happened in the slot that is being decided or confirmed, so a break costs no vote.
+/// happened in the slots that are being decided or confirmed, so a break costs no vote.
 async fn events(
     State(state): State<NodeState>,
     query: Result<Query<Vec<(String, String)>>, QueryRejection>,
@@ -88,20 +88,20 @@ async fn events(
         let of_slot = |slot: &u64| {
             let verdict = snapshot.verdict(*slot, system_time()).ok().flatten();
             let verdict = verdict.cloned().map(Notice::Verdict);
-            verdict.into_iter().chain(snapshot.votes.get(slot).copied().map(Notice::Vote))
+            let vote = snapshot.votes.get(slot).copied().map(Notice::Vote);
+            let due = snapshot.votes_due.get(slot);
+            let due = due.map(|&(voter, header)| Notice::VoteDue(*slot, voter, header));
+            verdict.into_iter().chain(vote).chain(due)
         };
         let latest = snapshot.schedule.slots.keys().rev().take(CONFIRMATIONS_REPLAYED);
         let outcomes = latest.filter_map(|&slot| match snapshot.confirmations.get(&slot)? {
             Confirmation::Pending => None,
             &outcome => Some(Notice::Confirmation(slot, outcome)),
         });
-        let due =
-            snapshot.vote_due.map(|(slot, voter, header)| Notice::VoteDue(slot, voter, header));
         let evidence = snapshot.evidence.iter();
         let evidence = evidence.map(|(&(slot, _), proof)| Notice::Evidence(slot, proof.clone()));
         open.map(|info| &info.slot)
             .flat_map(of_slot)
-            .chain(due)
             .chain(outcomes)
             .chain(evidence)
             .collect::<Vec<_>>()

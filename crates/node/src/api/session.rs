@@ -270,7 +270,7 @@ impl Announcements {
             let before = self.slots.range(..info.slot).next_back().map(|(_, it)| (it, &info));
             let after = self.slots.range(info.slot..).next().map(|(_, it)| (&info, it));
             let mut neighbours = before.into_iter().chain(after);
-            if let Some((first, second)) = neighbours.find(|(a, b)| b.start < a.end()) {
+            if let Some((first, second)) = neighbours.find(|(a, b)| b.start < a.next_start()) {
                 return Err(Conflict::TooClose(first.slot, second.slot, self.timing.slot()));
             }
             self.slots.insert(info.slot, info.clone());

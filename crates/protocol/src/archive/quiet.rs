@@ -17,13 +17,13 @@ pub(super) fn first_repair_at(env: &mut Env, info: &SlotInfo) -> Time {
 }
 
 /// Until when the fetch of a slot's row goes on although the next slot's quiet time has begun. That happens
-/// only where the deadline is near the slot's end.
+/// only where the deadline is near the next slot's start, or after it.
 pub(super) fn row_has_until(info: &SlotInfo) -> Time {
     repairs_from(info) + REPAIR_TIME_MIN
 }
 
 /// The first time from `now` on in this slot at which no node keeps quiet, whatever its deadline is.
 pub(super) fn last_call(info: &SlotInfo, now: Time) -> Option<Time> {
-    let next_quiet = info.end() - QUIET_LEAD;
+    let next_quiet = info.next_start() - QUIET_LEAD;
     (now < next_quiet).then(|| now.max(next_quiet - REPAIR_TIME_MIN))
 }

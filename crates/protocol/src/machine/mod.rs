@@ -31,7 +31,7 @@ pub use self::disk::{
     Past,
 };
 pub use self::event::{Backlog, Counters, Dropped, Event, EventKind, Publication};
-pub use self::screen::Screen;
+pub use self::screen::{Screen, Seeding};
 
 /// A node, a builder or a reader. The times that it is given, and that it gives, are the wall clock's.
 pub trait Machine: Send {
@@ -244,6 +244,11 @@ impl std::fmt::Debug for Job {
 pub struct Computed(Box<dyn Any + Send>);
 
 impl Computed {
+    /// The result, if it is a `T`, without taking it.
+    pub fn peek<T: Any>(&self) -> Option<&T> {
+        self.0.downcast_ref()
+    }
+
     /// The result, if it is a `T`.
     pub fn take<T: Any>(self) -> Result<T, Self> {
         self.0.downcast().map(|result| *result).map_err(Self)

@@ -1,33 +1,54 @@
 //! What a builder reads while it seeds, as a test that another thread can make.
 //!
-//! Invariant: a screen admits one datagram for each validator at most. So neither strangers nor
+//! Invariant: a screen admits a few datagrams for each validator at most. So neither strangers nor
 //! colluders can give the builder's own thread more work than a healthy network does.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use larkspur_grid::Hash;
-use larkspur_wire::{Channel, Datagram, Keys, Message, Validator, ValidatorSet};
-use rustc_hash::FxHashSet;
+use larkspur_wire::{Channel, Datagram, Keys, Message, PeerDatagram, Validator, ValidatorSet};
+use rustc_hash::{FxHashMap, FxHashSet};
 
-/// Picks each validator's first authentic "done" of one slot out of all that arrives.
+use crate::tuning::slot::SCREENED_GREETINGS_MAX;
+
+/// The slots that a builder is seeding.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Seeding {
+    /// The earliest of them.
+    pub first: u64,
+    /// The latest of them.
+    pub last: u64,
+    /// Whether a later slot of this builder has been announced, for which it has to meet its peers.
+    pub has_next: bool,
+}
+
+/// Picks each validator's first authentic "done" of each slot that is being seeded out of all that
+/// arrives. If the builder has a next slot, it also picks the few datagrams that prepare for that.
 pub struct Screen {
-    slot: u64,
-    validators: Arc<ValidatorSet>,
+    seeding: Seeding,
+    latest_slot: u64,
+    /// The validator sets from that of the earliest slot on, by their first slots.
+    sets: BTreeMap<u64, Arc<ValidatorSet>>,
     chain: Hash,
     builder: Validator,
     keys: Arc<dyn Keys>,
-    admitted: FxHashSet<Validator>,
+    done: FxHashSet<(u64, Validator)>,
+    greetings: FxHashMap<Validator, u8>,
 }
 
 impl Screen {
-    /// The screen of `builder`, who has `keys`, for a `slot` of `chain` with these `validators`.
+    /// The screen of `builder`, who has `keys`, and has been told of `latest_slot`. The validator `sets`
+    /// of `chain` must cover the slots from the first that it is `seeding`.
     pub fn new(
-        chain: Hash,
-        (slot, validators): (u64, Arc<ValidatorSet>),
+        (chain, sets): (Hash, impl IntoIterator<Item = Arc<ValidatorSet>>),
+        (seeding, latest_slot): (Seeding, u64),
         (builder, keys): (Validator, Arc<dyn Keys>),
     ) -> Self {
-        Self { slot, validators, chain, builder, keys, admitted: FxHashSet::default() }
+        let sets = sets.into_iter().map(|set| (set.first_slot(), set)).collect();
+        let (done, greetings) = Default::default();
+        Self { seeding, latest_slot, sets, chain, builder, keys, done, greetings }
     }
 
     /// Whether the builder needs this datagram.
@@ -35,24 +56,44 @@ impl Screen {
         let Ok(Datagram::FromPeer(datagram)) = Datagram::decode(bytes.clone()) else {
             return false;
         };
+        let (Seeding { first, last, has_next }, sender) = (self.seeding, datagram.sender);
+        match datagram.message {
+            Message::Done { slot } => {
+                (first..=last).contains(&slot)
+                    && self.verify(&datagram).is_some()
+                    && self.done.insert((slot, sender))
+            }
+            Message::Greet { .. } | Message::Hello(_) | Message::Rivals { .. }
+                if has_next && self.verify(&datagram).is_some() =>
+            {
+                let count = self.greetings.entry(sender).or_default();
+                *count = count.saturating_add(1);
+                *count <= SCREENED_GREETINGS_MAX
+            }
+            _ => false,
+        }
+    }
+
+    /// The slot of the key of `datagram`, if its MAC is right. Where slots overlap, that is later
+    /// than the slot which it names.
+    fn verify(&self, datagram: &PeerDatagram) -> Option<u64> {
         let (sender, recipient) = (datagram.sender, self.builder);
-        let is_authentic = || {
-            let own = self.validators.network_key(recipient).copied();
-            let own = own.unwrap_or_else(|| self.keys.public());
-            let secret = self.keys.shared_as(&own, self.validators.network_key(sender)?)?;
-            Channel { secret, chain: self.chain, sender, recipient }
-                .directed(false)
-                .verify(&datagram, self.slot)
+        let slot = datagram.key_slot(self.latest_slot)?;
+        let key = |party| {
+            let mut sets = self.sets.range(..=slot).rev().chain(self.sets.range(slot..));
+            sets.find_map(|(_, set)| set.network_key(party).copied())
         };
-        datagram.message == Message::Done { slot: self.slot }
-            && is_authentic().is_some()
-            && self.admitted.insert(sender)
+        let own = key(recipient).unwrap_or_else(|| self.keys.public());
+        let secret = self.keys.shared_as(&own, &key(sender)?)?;
+        Channel { secret, chain: self.chain, sender, recipient }
+            .directed(false)
+            .verify(datagram, self.latest_slot)
     }
 }
 
 /// Leaves out the keys.
 impl std::fmt::Debug for Screen {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        f.debug_struct("Screen").field("slot", &self.slot).finish_non_exhaustive()
+        f.debug_struct("Screen").field("seeding", &self.seeding).finish_non_exhaustive()
     }
 }

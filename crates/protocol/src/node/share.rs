@@ -2,7 +2,6 @@
 
 use larkspur_wire::{HEADERS_BYTES, Message, Time};
 
-use super::context::Addressed;
 use crate::endpoint::{Env, Pacer};
 
 /// About what a peer's datagram takes on the link besides its data: headers, MAC and small fields.
@@ -23,11 +22,11 @@ impl Share {
     }
 
     /// The `next` message of the class, if the share has room for one.
-    pub fn take(
+    pub fn take<To>(
         &mut self,
         now: Time,
-        next: impl FnOnce() -> Option<Addressed>,
-    ) -> Option<Addressed> {
+        next: impl FnOnce() -> Option<(To, Message)>,
+    ) -> Option<(To, Message)> {
         let addressed = self.0.is_ready(now).then(next)??;
         self.0.sent(now, link_bytes(&addressed.1) - HEADERS_BYTES);
         Some(addressed)

@@ -76,6 +76,11 @@ impl Registry {
         self.sets.range(..=slot).next_back().map(|(_, set)| set)
     }
 
+    /// Every set that it knows, the earliest first.
+    pub fn sets(&self) -> impl Iterator<Item = &Arc<ValidatorSet>> {
+        self.sets.values()
+    }
+
     /// Whether `slot` is more than an hour old, and its set is no longer known.
     pub fn has_forgotten(&self, slot: u64) -> bool {
         self.set_of(slot).is_none() && slot < self.oldest_kept()

@@ -390,3 +390,26 @@ fn pieces_of_another_blob_than_the_manifest_names_are_not_held() {
     assert!(!net.verdict(member, 0).unwrap().is_available());
     assert!(net.hosts[member].disk.blobs.is_empty());
 }
+
+#[test]
+fn a_stream_that_is_about_to_end_gets_more_time() {
+    let mut late_votes = 0;
+    for blob_ms in (2600..=3400).step_by(200) {
+        let mut net = TestNet::new(population(16));
+        (0..NODES)
+            .filter(|&who| !colludes(who))
+            .for_each(|who| start(&mut net, who, crate::support::LINK));
+        net.start_builder();
+        net.begin(0);
+        net.run_for(ms(blob_ms));
+        net.give(net.population.builder, Input::Blob { slot: 0, bytes: full_blob(0) });
+        net.run_for(ms(3550 - blob_ms));
+        let mut going_on = honest_members(&net);
+        going_on.retain(|&member| net.verdict(member, 0).is_none());
+        net.run_for(ms(300));
+        let said =
+            |&&member: &&Who| net.verdict(member, 0).expect("it has given up").is_available();
+        late_votes += going_on.iter().filter(said).count();
+    }
+    assert!(late_votes > 0);
+}

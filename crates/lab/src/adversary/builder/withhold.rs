@@ -164,8 +164,8 @@ impl Withholding {
             self.population.is_reachable(peer.0, start..start)
                 && !self.population.is_reachable(
                     peer.0,
-                    start + self.population.timing().slot()
-                        ..start + self.population.timing().slot(),
+                    start + self.population.timing().span()
+                        ..start + self.population.timing().span(),
                 )
         };
         let keeper = self.honest_custodians(env, band).into_iter().find(is_doomed);

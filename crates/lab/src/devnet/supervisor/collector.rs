@@ -25,7 +25,7 @@ impl Collector {
     ) -> Self {
         let (running, ended) = mpsc::channel();
         // Late between a deadline and the next slot, rows are complete and all is quiet.
-        let lead = (timing.slot() - timing.deadline()) * 3 / 8;
+        let lead = (timing.span() - timing.deadline()) * 3 / 8;
         let wait = move || {
             let next_slot = timing.slot_at(clock.now() + lead) + 1;
             ended.recv_timeout(clock.until(timing.slot_start(next_slot) - lead))

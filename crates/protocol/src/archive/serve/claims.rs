@@ -63,15 +63,14 @@ enum Need {
 /// The requests that are within what their senders are owed. Whoever has claimed least goes first.
 #[derive(Debug, Default)]
 pub(super) struct Claims {
-    slot: u64,
-    /// The datagrams that each peer has claimed in that slot.
-    claimed: FxHashMap<(Need, Validator), usize>,
+    /// The datagrams that each peer has claimed, in each of the latest slots.
+    claimed: BTreeMap<u64, FxHashMap<(Need, Validator), usize>>,
     /// Each request and when it came, by what its sender had claimed before it.
-    waiting: BTreeMap<(Need, usize, Validator), (Request, Time)>,
+    waiting: BTreeMap<(Need, usize, Validator, u64), (Request, Time)>,
 }
 
 impl Claims {
-    /// Queues `request`, which is for the current slot and can be answered from `cache`, if `peer`
+    /// Queues `request`, which is for a running slot and can be answered from `cache`, if `peer`
     /// is still owed it. Says whether it did.
     pub fn claim(
         &mut self,
@@ -80,16 +79,20 @@ impl Claims {
         peer: Validator,
         request: &Request,
     ) -> bool {
-        if self.slot != request.slot {
-            *self = Self { slot: request.slot, ..Self::default() };
+        if !self.claimed.contains_key(&request.slot)
+            && self.claimed.len() >= env.timing().slots_running()
+            && let Some((over, _)) = self.claimed.pop_first()
+        {
+            self.waiting.retain(|&(.., slot), _| slot != over);
         }
+        let claimed = self.claimed.entry(request.slot).or_default();
         let Some((need, claimed_max)) = terms(env, (entry, cache), peer, request) else {
             return false;
         };
-        let claimed = self.claimed.entry((need, peer)).or_default();
+        let claimed = claimed.entry((need, peer)).or_default();
         let is_owed = *claimed <= claimed_max;
         if is_owed {
-            self.waiting.insert((need, *claimed, peer), (request.clone(), env.now()));
+            self.waiting.insert((need, *claimed, peer, request.slot), (request.clone(), env.now()));
             *claimed += request.datagrams_left();
         }
         is_owed

@@ -13,9 +13,7 @@ use bytes::Bytes;
 use larkspur_protocol::{
     Builder, Dropped, Endpoint, Event, Input, Machine, Node, NodeSettings, Output,
 };
-use larkspur_wire::{
-    DATAGRAM_BYTES_MAX, Datagram, Hello, Message, NOTICE, Offence, Time, Verdict, Vote,
-};
+use larkspur_wire::{DATAGRAM_BYTES_MAX, Datagram, Hello, Message, Offence, Time, Verdict, Vote};
 
 use super::{Disk, Population, Who, ms};
 
@@ -101,7 +99,7 @@ impl TestNet {
     /// A network of scripted peers, a little before slot 0 is announced.
     pub fn new(population: Population) -> Self {
         Self {
-            now: population.chain.start_of(0) - NOTICE - ms(1000),
+            now: population.chain.start_of(0) - population.network.timing.notice() - ms(1000),
             epoch: 0,
             hosts: population.contacts.iter().map(|_| Host::default()).collect(),
             sent: Vec::new(),
@@ -161,7 +159,7 @@ impl TestNet {
     /// Runs until it is time to announce `slot`, and does.
     pub fn announce(&mut self, slot: u64) {
         let info = self.population.chain.slot(slot);
-        self.run_until(info.start - NOTICE);
+        self.run_until(info.start - info.timing.notice());
         self.epoch = slot;
         (0..self.hosts.len()).for_each(|who| self.give(who, Input::Slot(info.clone())));
     }

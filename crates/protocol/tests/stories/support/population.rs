@@ -76,6 +76,14 @@ impl Population {
         self
     }
 
+    /// The same network, with this slot, deadline and notice in milliseconds.
+    pub fn with_timing(mut self, [slot, deadline, notice]: [u64; 3]) -> Self {
+        self.network.timing =
+            Timing::new(slot, deadline, Some(notice), 3600).expect("a valid timing");
+        self.chain.network = self.network;
+        self
+    }
+
     pub fn identity(&self, who: Who) -> Identity {
         Identity { validator: Validator(who as u32), key: self.keys[who].public() }
     }
