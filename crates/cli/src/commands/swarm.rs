@@ -16,6 +16,9 @@ pub struct Arguments {
     /// How many runs to make
     #[arg(long, value_name = "N", default_value_t = 2000)]
     runs: u64,
+    /// Draw networks that assume an honest two thirds, which must be on time on any links that the doctor accepts
+    #[arg(long)]
+    shares: bool,
     /// The first run's seed; the others count up from it
     #[arg(long, value_name = "N", default_value_t = 0)]
     seed: u32,
@@ -27,12 +30,12 @@ pub struct Arguments {
     threads: Option<u16>,
 }
 
-pub fn run(Arguments { runs, seed, out, threads }: Arguments) -> Outcome {
+pub fn run(Arguments { runs, shares, seed, out, threads }: Arguments) -> Outcome {
     let cores = thread::available_parallelism().map_or(1, usize::from);
     let (begun, failed, bar) = (AtomicU64::new(0), AtomicU64::new(0), ProgressBar::new(runs));
     let work = || -> Outcome {
         while let Some(index) = Some(begun.fetch_add(1, Relaxed)).filter(|&index| index < runs) {
-            if let Some(report) = trial(u64::from(seed) + index, &out)? {
+            if let Some(report) = trial(u64::from(seed) + index, shares, &out)? {
                 failed.fetch_add(1, Relaxed);
                 bar.suspend(|| println!("{report}"));
             }
@@ -52,16 +55,20 @@ pub fn run(Arguments { runs, seed, out, threads }: Arguments) -> Outcome {
 }
 
 /// Makes one run. If it fails, keeps its folder and says how to replay it.
-fn trial(seed: u64, out: &Path) -> Outcome<Option<String>> {
+fn trial(seed: u64, shares: bool, out: &Path) -> Outcome<Option<String>> {
     let folder = out.join(format!("seed-{seed}"));
-    let Some(problem) = swarm::trial(seed, &folder).map_err(Failure::failed)? else {
+    let (scenario, flag) = match shares {
+        true => (swarm::shares::scenario(seed), " --shares"),
+        false => (swarm::scenario(seed), ""),
+    };
+    let Some(problem) = swarm::trial(scenario.clone(), &folder).map_err(Failure::failed)? else {
         return fs::remove_dir_all(&folder).map(|()| None).map_err(Failure::failed);
     };
     let file = folder.join("scenario.toml");
-    fs::write(&file, swarm::scenario(seed).to_toml()).map_err(Failure::failed)?;
+    fs::write(&file, scenario.to_toml()).map_err(Failure::failed)?;
     Ok(Some(format!(
         "seed {seed} failed: {problem}\n  \
-         replay: larkspur swarm --runs 1 --seed {seed}, or larkspur sim {}",
+         replay: larkspur swarm{flag} --runs 1 --seed {seed}, or larkspur sim {}",
         file.display()
     )))
 }

@@ -2,7 +2,10 @@
 //!
 //! A seed makes a scenario, and the scenario makes a run, so the seed replays a failure exactly.
 //! The draws stay within what the promises assume (at most 60% malicious and 5% gone for good),
-//! and then ask only for safety: the standing checks, and no "available" for a withheld blob.
+//! and then ask only for safety: the standing checks, and no "available" for a withheld blob. [`shares`] draws another kind of
+//! network, which must also be on time.
+
+pub mod shares;
 
 use std::any::Any;
 use std::ops::ControlFlow;
@@ -21,13 +24,12 @@ use crate::world::World;
 const MALICIOUS_SHARE_MAX: f64 = 0.6;
 const LOST_SHARE_MAX: f64 = 0.05;
 
-/// Runs the scenario of `seed` on one thread, with its records in `folder`, and judges it.
+/// Runs `scenario` on one thread, with its records in `folder`, and judges it.
 ///
 /// It gives `None` if every check holds, and otherwise what went wrong.
-pub fn trial(seed: u64, folder: &Path) -> Result<Option<String>, SimError> {
-    let population =
-        Population::new(scenario(seed), World::built_in()).expect("the built-in world will do");
-    let options = Options { name: format!("swarm-{seed}"), threads: 1, ..Options::default() };
+pub fn trial(scenario: Scenario, folder: &Path) -> Result<Option<String>, SimError> {
+    let options = Options { name: format!("swarm-{}", scenario.seed), threads: 1, ..Options::default() };
+    let population = Population::new(scenario, World::built_in()).expect("the built-in world will do");
     let run = || sim::run(population, &options, folder, |_| ControlFlow::Continue(()));
     match catch_unwind(AssertUnwindSafe(run)) {
         Ok(finished) => finished?,
