@@ -247,7 +247,8 @@ fn a_run_without_an_end_finishes_the_announced_slot_when_it_is_stopped() {
 #[test]
 fn random_faults_and_adversaries_break_no_promise() {
     let failure = |seed| {
-        let problem = swarm::trial(swarm::scenario(seed), tempfile::tempdir().unwrap().path()).unwrap()?;
+        let problem =
+            swarm::trial(swarm::scenario(seed), tempfile::tempdir().unwrap().path()).unwrap()?;
         Some(format!("larkspur swarm --runs 1 --seed {seed}: {problem}"))
     };
     let failures: Vec<String> = SWARM_SEEDS.into_par_iter().filter_map(failure).collect();

@@ -45,7 +45,7 @@ pub const BANDS_OF_POOREST_MAX: u16 = 4;
 pub const BANDS_OF_RICHEST: u16 = 32;
 /// The share of colluders up to which the honest validators alone can make a count. Version 2 then shares each blob out.
 pub const SHARING_COLLUDERS_MAX: Share = Share::from_thousandths(350).unwrap();
-/// The fewest seats drawn by stake that other nodes count. With fewer, the honest members too often
+/// The fewest seats that other nodes count, in a set with duties. With fewer, the honest members too often
 /// have too few by chance, so those nodes count custodians.
 pub const SEATS_COUNTED_MIN: usize = 300;
 

@@ -26,7 +26,7 @@ pub struct Ring {
 /// None do where a count goes by stake, or by several bands each. Nor do custodians vouch to the many nodes outside a
 /// small committee, which poll for their yeses.
 pub fn arc(network: &Network, info: &SlotInfo, class: Class) -> usize {
-    let question = info.question_of(class);
+    let question = info.question_of(network, class);
     let colluders = usize::from(network.colluders_max.thousandths());
     let is_polled = match question {
         Question::Custodian => class == Class::Other || info.validators.duties(network).is_some(),

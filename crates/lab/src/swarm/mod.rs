@@ -28,8 +28,10 @@ const LOST_SHARE_MAX: f64 = 0.05;
 ///
 /// It gives `None` if every check holds, and otherwise what went wrong.
 pub fn trial(scenario: Scenario, folder: &Path) -> Result<Option<String>, SimError> {
-    let options = Options { name: format!("swarm-{}", scenario.seed), threads: 1, ..Options::default() };
-    let population = Population::new(scenario, World::built_in()).expect("the built-in world will do");
+    let options =
+        Options { name: format!("swarm-{}", scenario.seed), threads: 1, ..Options::default() };
+    let population =
+        Population::new(scenario, World::built_in()).expect("the built-in world will do");
     let run = || sim::run(population, &options, folder, |_| ControlFlow::Continue(()));
     match catch_unwind(AssertUnwindSafe(run)) {
         Ok(finished) => finished?,

@@ -222,7 +222,8 @@ impl Attacker<'_> {
     pub fn poll(&self) -> Message {
         let SlotState { info, context, headers, .. } = self.current;
         let is_member = info.in_committee(self.env.me().validator);
-        let question = info.question_of(if is_member { Class::Member } else { Class::Other });
+        let question = info
+            .question_of(&self.env.network(), if is_member { Class::Member } else { Class::Other });
         let header = headers.first().map(|header| header.id(context).tag()).unwrap_or_default();
         Message::Poll(Poll { slot: info.slot, question, header, nonce: 0 })
     }
@@ -234,8 +235,11 @@ impl Attacker<'_> {
         let (me, header) =
             ((self.env.me().validator, custodians.all(*band)), header.id(context).tag());
         let to_class = |class| {
-            let vouch =
-                Message::Vouch { slot: info.slot, question: info.question_of(class), header };
+            let vouch = Message::Vouch {
+                slot: info.slot,
+                question: info.question_of(&self.env.network(), class),
+                header,
+            };
             let listeners = roll_call::vouched_to(&self.env.network(), info, me, class);
             listeners.into_iter().map(move |listener| (listener, vouch.clone()))
         };

@@ -70,7 +70,7 @@ impl Counting {
     ) -> (Self, AnyCount) {
         let class = class_of(&slot.info, env.me().validator);
         let numbers = |peers: &[Validator]| peers.iter().map(|peer| peer.0).collect();
-        let question = slot.info.question_of(class);
+        let question = slot.info.question_of(&env.network(), class);
         let bands = || {
             Band::all(&slot.context, Axis::Column)
                 .map(|band| numbers(slot.custodians.all(band)))
@@ -260,7 +260,7 @@ fn least_share(count: &AnyCount) -> f64 {
 
 /// Those who vouch to this node, which is of this `class`.
 fn vouchers(env: &Env, slot: &SlotContext, class: Class) -> FxHashSet<Validator> {
-    let groups = match slot.info.question_of(class) {
+    let groups = match slot.info.question_of(&env.network(), class) {
         Question::Member => vec![&slot.info.committee[..]],
         Question::Custodian => {
             Band::all(&slot.context, Axis::Column).map(|band| slot.custodians.all(band)).collect()

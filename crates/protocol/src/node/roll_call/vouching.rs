@@ -22,7 +22,7 @@ pub fn vouched_to(
     (voucher, mates): (Validator, &[Validator]),
     class: Class,
 ) -> Vec<Validator> {
-    let group = match info.question_of(class) {
+    let group = match info.question_of(network, class) {
         Question::Custodian => mates,
         Question::Member if info.in_committee(voucher) => &info.committee[..],
         Question::Member => return Vec::new(),
@@ -38,7 +38,8 @@ pub fn vouched_to(
 /// The yeses that this node is to give one class of listeners.
 pub(super) struct Yeses {
     slot: u64,
-    question: Question,
+    /// What that class asks.
+    pub question: Question,
     /// The listeners that have yet to be vouched to, next last.
     unasked: Vec<Validator>,
     /// How many polls each has sent.
@@ -48,17 +49,16 @@ pub(super) struct Yeses {
 }
 
 impl Yeses {
-    /// The yeses of `voucher` to a `class`, of which the listeners in `unasked` need not poll for theirs.
+    /// The yeses of `voucher` to a class that asks this `question`, of which the listeners in `unasked` need not poll for theirs.
     pub fn new(
-        info: &SlotInfo,
+        slot: u64,
         voucher: Validator,
-        class: Class,
+        question: Question,
         mut unasked: Vec<Validator>,
     ) -> Self {
         // In one order, all vouchers would reach each listener at the same moment.
         let turn = voucher.0 as usize % unasked.len().max(1);
         unasked.rotate_left(turn);
-        let (slot, question) = (info.slot, info.question_of(class));
         Self { slot, question, unasked, pollers: FxHashMap::default(), kept: VecDeque::new() }
     }
 
