@@ -1,6 +1,6 @@
 # The wide grid lost to scattered lanes
 
-**Decision.** Against a third, validators keep scattered lanes of today's 128. The wide grid keeps a third to a half
+**Decision.** Against a third, validators keep scattered lanes of today's 128. The wide grid keeps a quarter to a half
 as many copies, and is faster wherever links are the limit. But it more than doubles the builder's coding, makes small blobs
 dearer, and turns a third of short reads, and most repairs, into the download of a whole blob. The choice was close.
 
@@ -111,7 +111,7 @@ the archive's repair were not ported, so the wide count met no attack in the sim
 ## Wrong guesses
 
 - We expected samples to cost the wide grid over 12 MB a node. With narrow lanes and 40 samples they cost 2 to 3.
-- After the runs at 1 Gbit/s we took it to be always slower. On slow links it is a second faster, or passes alone.
+- After the runs at 1 Gbit/s we took it to be always slower. On slow links it is 0.6 to 1.3 s faster, or passes alone.
 
 ## Why scattered lanes
 
