@@ -22,7 +22,7 @@ use crate::stream::Stream;
 /// How long a get or a put waits for its answer. A gateway waits up to half an hour for the chain's finality.
 const ANSWER_TIMEOUT: Duration = Duration::from_mins(33);
 /// The longest answer that is read, but for a proof. No list is as long as the longest payload.
-pub(crate) const ANSWER_BYTES_MAX: usize = Side::MAX.capacity_bytes();
+pub(crate) const ANSWER_BYTES_MAX: usize = Side::MAX.half().pow(2) * larkspur_grid::CELL_BYTES;
 /// A proof has up to a blob, in base64.
 pub(crate) const PROOF_BYTES_MAX: usize = ANSWER_BYTES_MAX / 2 * 3;
 const REFUSAL_BYTES_MAX: usize = 4096;

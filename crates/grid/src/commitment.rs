@@ -72,11 +72,11 @@ fn field<const N: usize>(bytes: &[u8; Commitment::BYTES], offset: usize) -> [u8;
 }
 
 /// The size of a manifest: its roots, and a fingerprint for each data column.
-pub(crate) const fn manifest_bytes(side: Side) -> usize {
-    roots_bytes(side) + side.half() * fingerprint_bytes(side)
+pub(crate) fn manifest_bytes(side: Side) -> usize {
+    roots_bytes(side) + side.data_columns() * fingerprint_bytes(side)
 }
 
 /// The size of the roots of all rows and columns.
-pub(crate) const fn roots_bytes(side: Side) -> usize {
-    2 * side.get() * size_of::<Hash>()
+pub(crate) fn roots_bytes(side: Side) -> usize {
+    (side.get() + side.columns()) * size_of::<Hash>()
 }

@@ -61,12 +61,18 @@ fn run(line: &[u8], index: usize) -> &[u8] {
 /// The manifest of a `blob` that fits the grid.
 pub(crate) fn manifest(context: Context, blob: &[u8]) -> Manifest {
     let (half, layout) = (context.side.half(), Layout::new(context.side, blob.len()));
+    let (data_columns, all_columns) = (context.side.data_columns(), context.side.columns());
+    let is_wide = all_columns > 2 * data_columns;
     let data_column = |column: usize| &blob[layout.blob_range(Column(column as u16))];
 
     let extend_rows = |index| {
         let mut rows = spare().pop().unwrap_or_default();
-        gather(&mut rows, half, (0..half).map(|column| run(data_column(column), index)));
-        rows.iter_mut().for_each(Extender::extend);
+        gather(
+            &mut rows,
+            data_columns,
+            (0..data_columns).map(|column| run(data_column(column), index)),
+        );
+        rows.iter_mut().for_each(if is_wide { Extender::interpolate } else { Extender::extend });
         rows
     };
 
@@ -94,21 +100,46 @@ pub(crate) fn manifest(context: Context, blob: &[u8]) -> Manifest {
         })
     };
     // Rows wait for memory and columns for the processor, so each thread takes them in turns.
-    let strips = (0..half / STRIP_LINES).into_par_iter().with_max_len(1);
+    let strips = (0..half.max(data_columns) / STRIP_LINES).into_par_iter().with_max_len(1);
     let rows_and_columns = |index| {
         let rows = (index * STRIP_LINES < layout.used_rows()).then(|| extend_rows(index));
-        (rows, roots((index * STRIP_LINES..).take(STRIP_LINES).map(hash_data_column).collect()))
+        let columns = (index * STRIP_LINES..).take(STRIP_LINES).map(hash_data_column);
+        (rows, (index * STRIP_LINES < data_columns).then(|| roots(columns.collect())))
     };
-    let (parity_rows, mut hashed): (Vec<_>, Vec<_>) = strips.clone().map(rows_and_columns).unzip();
-    let parity_rows: Vec<Strip> = parity_rows.into_iter().flatten().collect();
-    hashed.par_extend(strips.map(|index| {
-        COLUMNS.with_borrow_mut(|columns| {
-            gather(columns, half, parity_rows.iter().flatten().map(|row| run(row.bytes(), index)));
-            roots(columns.iter_mut().map(|cells| hash_column(cells, Vec::new())).collect())
-        })
-    }));
-    let (subtrees, column_roots): (Vec<_>, Vec<_>) = hashed.into_iter().unzip();
-    spare().extend(parity_rows);
+    let (rows, hashed): (Vec<_>, Vec<_>) = strips.map(rows_and_columns).unzip();
+    let mut hashed: Vec<_> = hashed.into_iter().flatten().collect();
+    let rows: Vec<Strip> = rows.into_iter().flatten().collect();
+    // A wide row keeps its coefficients, and is evaluated one coset at a time into the same memory.
+    let (coefficients, mut parity_rows) = match is_wide {
+        true => {
+            let room = rows.iter().map(|_| spare().pop().unwrap_or_default()).collect();
+            (rows, room)
+        }
+        false => (Vec::new(), rows),
+    };
+    for first in (data_columns..all_columns).step_by(data_columns) {
+        parity_rows.par_iter_mut().zip(&coefficients).for_each(|(rows, coefficients)| {
+            for (row, coefficients) in rows.iter_mut().zip(coefficients) {
+                row.copy_from(coefficients);
+                row.evaluate(first);
+            }
+        });
+        let strips = 0..data_columns.min(all_columns - first) / STRIP_LINES;
+        hashed.par_extend(strips.into_par_iter().with_max_len(1).map(|index| {
+            COLUMNS.with_borrow_mut(|columns| {
+                gather(
+                    columns,
+                    half,
+                    parity_rows.iter().flatten().map(|row| run(row.bytes(), index)),
+                );
+                roots(columns.iter_mut().map(|cells| hash_column(cells, Vec::new())).collect())
+            })
+        }));
+    }
+    let (mut subtrees, column_roots): (Vec<_>, Vec<_>) = hashed.into_iter().unzip();
+    let padding = LineTree::root_of(&[Hash::default(); STRIP_LINES]);
+    subtrees.resize(subtrees.len().next_power_of_two(), vec![padding; context.side.get()]);
+    spare().extend(parity_rows.into_iter().chain(coefficients));
     let subtrees = subtrees.into_par_iter().chunks(8).map(across).collect();
 
     let roots = [across(subtrees), column_roots.concat()].concat();
@@ -118,7 +149,7 @@ pub(crate) fn manifest(context: Context, blob: &[u8]) -> Manifest {
             cells => challenge
                 .fingerprint(&[cells, &[0; CELL_BYTES][cells.len() % CELL_BYTES..]].concat()),
         };
-        (0..half).into_par_iter().map(fingerprint).collect()
+        (0..data_columns).into_par_iter().map(fingerprint).collect()
     })
 }
 

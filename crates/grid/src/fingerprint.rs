@@ -21,11 +21,17 @@ use crate::hash::{Domain, Hash};
 
 /// The number of pairs of vectors in a challenge. It is the fewest that give 128 bits of security at
 /// the full side, 15 * 43 - 508 = 137, or else at the largest, 15 * 77 - 1019 = 136.
-const fn pairs(side: Side) -> usize {
+fn pairs(side: Side) -> usize {
+    if side.columns() != side.get() {
+        // The entropy bounds the logarithm of the number of sets of columns.
+        let share = (side.data_columns() + 1) as f64 / side.columns() as f64;
+        let entropy = -share * share.log2() - (1.0 - share) * (1.0 - share).log2();
+        return ((128.0 + entropy * side.columns() as f64) / 15.0).ceil() as usize;
+    }
     if side.get() <= Side::FULL.get() { 43 } else { 77 }
 }
 
-pub const fn fingerprint_bytes(side: Side) -> usize {
+pub fn fingerprint_bytes(side: Side) -> usize {
     size_of::<Symbol>() * pairs(side)
 }
 
@@ -61,16 +67,20 @@ impl Challenge {
 pub fn expected(side: Side, published: &[u8]) -> Vec<Fingerprint> {
     let published = published.chunks_exact(fingerprint_bytes(side));
     let shard_bytes = fingerprint_bytes(side).next_multiple_of(SHARD_ALIGN_BYTES);
-    let mut shards = vec![0; shard_bytes * side.half()];
+    let mut shards = vec![0; shard_bytes * side.data_columns()];
     for (shard, fingerprint) in shards.chunks_exact_mut(shard_bytes).zip(published.clone()) {
         for (index, &byte) in fingerprint.iter().enumerate() {
             shard[offset_in_shard(index)] = byte;
         }
     }
-    let parity = code::encode(side.half(), shard_bytes, &shards, side.half()..side.get());
-    let of_shard = |shard: &[u8]| {
-        (0..fingerprint_bytes(side)).map(|index| shard[offset_in_shard(index)]).collect()
-    };
+    let parity = code::encode(
+        side.data_columns(),
+        shard_bytes,
+        &shards,
+        side.data_columns()..side.columns(),
+    );
+    let bytes = fingerprint_bytes(side);
+    let of_shard = |shard: &[u8]| (0..bytes).map(|index| shard[offset_in_shard(index)]).collect();
     published.map(<[u8]>::to_vec).chain(parity.chunks(shard_bytes).map(of_shard)).collect()
 }
 

@@ -20,7 +20,7 @@ impl Side {
 
     /// Accepts a power of two from 16 to 1,024.
     pub fn new(side: usize) -> Result<Self> {
-        if !side.is_power_of_two() || !(Self::MIN.get()..=Self::MAX.get()).contains(&side) {
+        if !side.is_power_of_two() || !(Self::MIN.get()..=8 * Self::MAX.get()).contains(&side) {
             return Err(Error::BadSide(side));
         }
         Ok(Self(side as u16))
@@ -37,13 +37,13 @@ impl Side {
     }
 
     /// The length of the longest blob.
-    pub const fn capacity_bytes(self) -> usize {
-        self.half() * self.half_line_bytes()
+    pub fn capacity_bytes(self) -> usize {
+        self.data_columns() * self.half_line_bytes()
     }
 
     /// The rows that a blob of `length` bytes occupies: at least one, at most half of the side.
     pub fn used_rows(self, length: usize) -> usize {
-        length.div_ceil(self.half_line_bytes()).clamp(1, self.half())
+        length.div_ceil(self.data_columns() * CELL_BYTES).clamp(1, self.half())
     }
 
     /// The size of `count` (1 or 2) adjacent cells with their path to a line's root.

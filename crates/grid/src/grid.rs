@@ -36,16 +36,16 @@ pub fn extend(side: Side, blob: &[u8]) -> Result<Cells> {
     let (half, layout) = (side.half(), Layout::new(side, blob.len()));
     let extend_row = |row| {
         if row >= layout.used_rows() {
-            return vec![0; side.get() * CELL_BYTES];
+            return vec![0; side.columns() * CELL_BYTES];
         }
-        code::encode(half, CELL_BYTES, &data_row(side, blob, row), 0..side.get())
+        code::encode(side.data_columns(), CELL_BYTES, &data_row(side, blob, row), 0..side.columns())
     };
     let upper_rows: Vec<Vec<u8>> = (0..half).into_par_iter().map(extend_row).collect();
     let extend_column = |column| {
         let data = gather(&upper_rows[..layout.used_rows()], column);
         code::encode(half, CELL_BYTES, &data, half..side.get())
     };
-    let lower_columns = (0..side.get()).into_par_iter().map(extend_column).collect();
+    let lower_columns = (0..side.columns()).into_par_iter().map(extend_column).collect();
     Ok(Cells { side, upper_rows, lower_columns })
 }
 
@@ -96,7 +96,8 @@ impl Cells {
     }
 
     fn line(&self, id: LineId) -> impl Iterator<Item = &Cell> {
-        (0..self.side.get() as u16).map(move |index| self.cell(id.position(index)))
+        let cells = if id.axis() == Axis::Row { self.side.columns() } else { self.side.get() };
+        (0..cells as u16).map(move |index| self.cell(id.position(index)))
     }
 
     /// Every cell's hash, column by column.
@@ -107,7 +108,7 @@ impl Cells {
             domain.hash_each(&cells, &mut leaves);
             leaves
         };
-        (0..self.side.get() as u16).into_par_iter().map(hash_column).collect()
+        (0..self.side.columns() as u16).into_par_iter().map(hash_column).collect()
     }
 }
 
@@ -174,7 +175,7 @@ impl Grid {
         let roots = line_roots(&context, row_cells.as_ref(), &cells);
         let used_rows = &cells.upper_rows[..side.used_rows(length)];
         let manifest = Manifest::commit(context, length as u32, &roots, |challenge| {
-            let columns = (0..side.half()).into_par_iter();
+            let columns = (0..side.data_columns()).into_par_iter();
             columns.map(|column| challenge.fingerprint(&gather(used_rows, column))).collect()
         });
         Ok(Self {

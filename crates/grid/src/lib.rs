@@ -58,6 +58,7 @@ mod line_body;
 mod manifest;
 pub mod memo;
 mod pages;
+mod shape;
 mod strand;
 mod strand_encoder;
 mod tree;

@@ -100,13 +100,21 @@ impl Line {
         id: LineId,
         cells: impl IntoIterator<Item = (u16, &'a [u8])>,
     ) -> Result<Self> {
-        manifest.root(id)?;
-        Self::from_data(manifest, id, &decode_line(manifest.context().side, cells)?)
+        let (root, side) = (manifest.root(id)?, manifest.context().side);
+        if id.axis() == Axis::Column {
+            return Self::from_data(manifest, id, &decode_line(side.half(), side.get(), cells)?);
+        }
+        let data = decode_row(side, cells)?;
+        let cells = code::encode(side.data_columns(), CELL_BYTES, &data, 0..side.columns());
+        Some(Self::unchecked(manifest, id, &cells))
+            .filter(|row| row.root() == root)
+            .ok_or(Error::WrongRoot)
     }
 
     pub(crate) fn unchecked(manifest: &Manifest, id: LineId, cells: &[u8]) -> Self {
         let side = manifest.context().side;
-        Self { id, side, body: Arc::new(Body::of_cells(side, manifest.cell_domain(), cells)) }
+        let body = if id.axis() == Axis::Row { Body::of_row } else { Body::of_cells };
+        Self { id, side, body: Arc::new(body(side, manifest.cell_domain(), cells)) }
     }
 
     /// Which line this is.
@@ -187,10 +195,10 @@ pub fn rebuild_blob<'a>(
             return Err(Error::WrongRoot);
         }
     }
-    let mut blob = vec![0; side.half() * layout.column_bytes()];
+    let mut blob = vec![0; side.data_columns() * layout.column_bytes()];
     for row in 0..layout.used_rows() {
         let cells = columns.iter().map(|column| (column.id().index(), column.cell(row as u16)));
-        let data = decode_line(side, cells)?;
+        let data = decode_row(side, cells)?;
         let targets = blob.chunks_exact_mut(layout.column_bytes());
         for (column, cell) in targets.zip(data.chunks_exact(CELL_BYTES)) {
             column[row * CELL_BYTES..][..CELL_BYTES].copy_from_slice(cell);
@@ -207,13 +215,17 @@ pub fn other_columns<'a>(
     columns: impl IntoIterator<Item = &'a Line>,
 ) -> Result<Vec<Line>> {
     let (side, columns) = (manifest.context().side, Vec::from_iter(columns));
-    let all = (0..side.get() as u16).map(|index| LineId::new(Axis::Column, index));
+    let all = (0..side.columns() as u16).map(|index| LineId::new(Axis::Column, index));
     let lacking = all.filter(|&id| columns.iter().all(|column| column.id() != id));
     let mut halves: Vec<_> = lacking.map(|id| (id, Vec::new())).collect();
     for row in 0..manifest.layout().used_rows() as u16 {
         let cells = columns.iter().map(|column| (column.id().index(), column.cell(row)));
-        let cells =
-            code::encode(side.half(), CELL_BYTES, &decode_line(side, cells)?, 0..side.get());
+        let cells = code::encode(
+            side.data_columns(),
+            CELL_BYTES,
+            &decode_row(side, cells)?,
+            0..side.columns(),
+        );
         for (id, half) in &mut halves {
             half.extend_from_slice(&cells[usize::from(id.index()) * CELL_BYTES..][..CELL_BYTES]);
         }
@@ -223,14 +235,19 @@ pub fn other_columns<'a>(
     Ok(passing.collect())
 }
 
-/// The first half of a line, from any half of its cells.
+fn decode_row<'a>(side: Side, cells: impl IntoIterator<Item = (u16, &'a [u8])>) -> Result<Vec<u8>> {
+    decode_line(side.data_columns(), side.columns(), cells)
+}
+
+/// The data of a line of this `length`, from any `needed` of its cells.
 fn decode_line<'a>(
-    side: Side,
+    needed: usize,
+    length: usize,
     cells: impl IntoIterator<Item = (u16, &'a [u8])>,
 ) -> Result<Vec<u8>> {
     let cells: Vec<_> = cells.into_iter().map(|(index, cell)| (usize::from(index), cell)).collect();
-    if cells.iter().any(|&(index, _)| index >= side.get()) {
+    if cells.iter().any(|&(index, _)| index >= length) {
         return Err(Error::OutOfRange);
     }
-    code::decode(side.half(), CELL_BYTES, cells)
+    code::decode(needed, CELL_BYTES, cells)
 }

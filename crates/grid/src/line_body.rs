@@ -94,6 +94,13 @@ impl Body {
         Self { parity: parity.to_vec().into(), ..Self::new(side, domain, data.to_vec()) }
     }
 
+    /// The row with just these `cells`, of which there may be any number.
+    pub fn of_row(side: Side, domain: Domain, cells: &[u8]) -> Self {
+        let (data, parity) = cells.split_at(side.half_line_bytes().min(cells.len()));
+        let tree = LineTree::new(&domain.hash_chunks::<CELL_BYTES>(cells)).into();
+        Self { parity: parity.to_vec().into(), tree, ..Self::new(side, domain, data.to_vec()) }
+    }
+
     /// Lets `look` see the second half, without keeping that.
     fn with_parity<T>(&self, look: impl FnOnce(&[u8]) -> T) -> T {
         if let Some(parity) = self.parity.get() {

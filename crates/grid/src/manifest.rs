@@ -41,7 +41,7 @@ pub struct Manifest {
 
 impl Manifest {
     /// The size of [`Self::as_bytes`].
-    pub const fn byte_length(side: Side) -> usize {
+    pub fn byte_length(side: Side) -> usize {
         manifest_bytes(side)
     }
 

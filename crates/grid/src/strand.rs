@@ -95,12 +95,12 @@ impl StrandLayout {
 
     /// The number of lanes, and so of pieces in a strand.
     pub fn lanes(&self) -> usize {
-        self.side.get() / self.lane_width
+        self.side.columns() / self.lane_width
     }
 
     /// The size of a strand before it is extended.
     pub fn strand_bytes(&self) -> usize {
-        self.side.half() * self.shard_bytes()
+        self.side.data_columns() * self.shard_bytes()
     }
 
     /// The size of a piece.
@@ -188,13 +188,18 @@ impl StrandLayout {
     /// with its lane. The outcome is right only if the builder has extended that strand properly.
     pub fn decode_strand<'a>(
         &self,
-        pieces: impl IntoIterator<Item = (u8, &'a [u8])>,
+        pieces: impl IntoIterator<Item = (u16, &'a [u8])>,
     ) -> Result<Vec<u8>> {
         let shards = pieces.into_iter().flat_map(|(lane, piece)| {
             (usize::from(lane) * self.lane_width..).zip(piece.chunks(self.shard_bytes()))
         });
-        let data = code::decode(self.side.half(), self.shard_bytes(), shards)?;
-        Ok(code::encode(self.side.half(), self.shard_bytes(), &data, 0..self.side.get()))
+        let data = code::decode(self.side.data_columns(), self.shard_bytes(), shards)?;
+        Ok(code::encode(
+            self.side.data_columns(),
+            self.shard_bytes(),
+            &data,
+            0..self.side.columns(),
+        ))
     }
 }
 
@@ -207,6 +212,7 @@ fn summarise(part_hashes: &[Hash]) -> [ShortHash; PARTS_MAX] {
 #[derive(Clone)]
 pub struct Strand {
     piece_bytes: usize,
+    data_bytes: usize,
     pieces: Vec<u8>,
     tree: ShortTree,
 }
@@ -219,7 +225,8 @@ impl Strand {
     /// If `data` is longer than [`StrandLayout::strand_bytes`].
     pub fn extend(layout: StrandLayout, index: u16, data: &[u8]) -> Self {
         let side = layout.side;
-        let pieces = code::encode(side.half(), layout.shard_bytes(), data, 0..side.get());
+        let pieces =
+            code::encode(side.data_columns(), layout.shard_bytes(), data, 0..side.columns());
         Self::from_pieces(layout, index, pieces)
     }
 
@@ -235,7 +242,12 @@ impl Strand {
                 summaries.as_flattened().as_flattened(),
             );
         let leaves: Vec<ShortHash> = hashes.into_iter().map(shorten).collect();
-        Self { piece_bytes, pieces, tree: ShortTree::new(&leaves) }
+        Self {
+            piece_bytes,
+            data_bytes: layout.strand_bytes(),
+            pieces,
+            tree: ShortTree::new(&leaves),
+        }
     }
 
     /// The root of the tree over the pieces. It also binds the strand's index and the context.
@@ -245,7 +257,7 @@ impl Strand {
 
     /// The strand as it was before it was extended.
     pub fn data(&self) -> &[u8] {
-        &self.pieces[..self.pieces.len() / 2]
+        &self.pieces[..self.data_bytes]
     }
 
     /// A lane's piece, then its path. Empty if there is no such lane.

@@ -46,7 +46,7 @@ impl StrandEncoder {
     /// # Panics
     /// If the blob does not fit the layout's rows.
     pub fn of_blob(layout: StrandLayout, blob: impl AsRef<[u8]> + Send + Sync + 'static) -> Self {
-        let room = layout.side().half() * layout.used_rows() * CELL_BYTES;
+        let room = layout.side().data_columns() * layout.used_rows() * CELL_BYTES;
         assert!(blob.as_ref().len() <= room, "the layout has too few rows for the blob");
         Self { layout, blob: Box::new(blob), parity: Mutex::default() }
     }
@@ -68,7 +68,7 @@ impl StrandEncoder {
         let blocks: Vec<_> = indexes.map(|index| (index, block(index))).collect();
         let strand = |(index, block): (usize, Option<Arc<Block>>)| {
             let mut strand = Vec::with_capacity(self.layout.strand_bytes());
-            for column in 0..self.layout.side().half() {
+            for column in 0..self.layout.side().data_columns() {
                 let (shards, first) = match &block {
                     Some(block) => (&block.columns[column][..], block.strands.start),
                     None => (self.data_column(column), 0),
@@ -111,7 +111,7 @@ impl StrandEncoder {
         let encode = |column| {
             code::encode(needed, shard_bytes, self.data_column(column), start..start + size)
         };
-        let columns = (0..self.layout.side().half()).into_par_iter().map(encode).collect();
+        let columns = (0..self.layout.side().data_columns()).into_par_iter().map(encode).collect();
         Block { strands: start..start + size, columns }
     }
 

@@ -19,9 +19,10 @@ impl<const N: usize> Tree<N> {
         if N == size_of::<Hash>() { Domain::LINE_NODE } else { Domain::SHORT_NODE };
 
     pub fn new(leaves: &[[u8; N]]) -> Self {
-        assert!(leaves.len().is_power_of_two(), "a tree needs a power of two of leaves");
+        let mut leaves = leaves.to_vec();
+        leaves.resize(leaves.len().next_power_of_two(), [0; N]);
         let mut nodes = vec![[0; N]; leaves.len()];
-        nodes.extend_from_slice(leaves);
+        nodes.extend_from_slice(&leaves);
         for width in (0..leaves.len().ilog2()).rev().map(|level| 1 << level) {
             let children = nodes[2 * width..4 * width].as_chunks().0;
             let blocks: Vec<_> = children.iter().map(|[a, b]| Self::block(a, b)).collect();
@@ -151,7 +152,7 @@ impl ShortTree {
 
     /// The size of a path in a tree of this many leaves.
     pub const fn path_bytes(leaves: usize) -> usize {
-        leaves.ilog2() as usize * size_of::<ShortHash>()
+        leaves.next_power_of_two().ilog2() as usize * size_of::<ShortHash>()
     }
 
     /// `item`, then the path of its leaf.

@@ -63,7 +63,7 @@ fn read(folder: &dyn Folder, context: Context) -> Result<(Custody, Recovered), D
         .into_iter()
         .filter_map(|axis| folder.read(&band_name(context.slot, axis), start_bytes).ok());
     let blob = if blob_file::magic(bytes) == Some(LOG_MAGIC) {
-        let is_whole = |blob: &Custody| blob.lines.len() == context.side.half();
+        let is_whole = |blob: &Custody| blob.lines.len() == context.side.data_columns();
         let under = |start: Vec<u8>| piece_log::decode_under(context, bytes, &start);
         (piece_log::decode(context, bytes).filter(is_whole))
             .or_else(|| other_starts.find_map(|start| under(start).filter(is_whole)))

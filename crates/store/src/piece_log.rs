@@ -53,7 +53,7 @@ impl PieceLog {
         for LanePiece { lane, strand, bytes } in pieces {
             assert_eq!(bytes.len(), self.layout.piece_bytes(), "a grid's pieces have one size");
             *self.counts.entry((*lane).into()).or_default() += 1;
-            index.push(*lane);
+            index.push(*lane as u8);
             index.extend(strand.to_le_bytes());
         }
         let parts = [&index[..]].into_iter().chain(pieces.iter().map(|piece| &piece.bytes[..]));
@@ -74,7 +74,7 @@ impl PieceLog {
     pub fn count(&mut self, columns: &Custody) -> Result<bool, DiskError> {
         assert!(self.covers(columns), "a column counts only with all its pieces");
         self.columns.extend(columns.lines.iter().map(|line| line.id()));
-        let is_whole = self.columns.len() >= self.layout.side().half();
+        let is_whole = self.columns.len() >= self.layout.side().data_columns();
         if is_whole {
             self.file.append(&[&END])?;
         }
@@ -110,10 +110,10 @@ pub(crate) fn decode(context: Context, bytes: &[u8]) -> Option<Custody> {
 pub(crate) fn decode_under(context: Context, bytes: &[u8], start: &[u8]) -> Option<Custody> {
     let mut rest = bytes.get(pieces_at(&context)..)?;
     let known = band_file::decode(context, Axis::Column, start)?;
-    let (layout, mut lanes) = (layout_of(&known)?, BTreeMap::<u8, Vec<_>>::new());
+    let (layout, mut lanes) = (layout_of(&known)?, BTreeMap::<u16, Vec<_>>::new());
     while let Some((index, pieces)) = take_batch(&mut rest, layout.piece_bytes()) {
         for (&[lane, low, high], piece) in index.iter().zip(pieces.chunks(layout.piece_bytes())) {
-            lanes.entry(lane).or_default().push((u16::from_le_bytes([low, high]), piece));
+            lanes.entry(lane.into()).or_default().push((u16::from_le_bytes([low, high]), piece));
         }
     }
     let halves = lanes.into_iter().flat_map(|(lane, pieces)| {
@@ -123,7 +123,7 @@ pub(crate) fn decode_under(context: Context, bytes: &[u8], start: &[u8]) -> Opti
     let column = |(index, half): (u16, Vec<u8>)| {
         Line::from_data(&known.manifest, LineId::new(Axis::Column, index), &half).ok().map(Arc::new)
     };
-    let lines = halves.filter_map(column).take(context.side.half()).collect();
+    let lines = halves.filter_map(column).take(context.side.data_columns()).collect();
     Some(Custody { lines, ..known })
 }
 

@@ -45,7 +45,7 @@ impl Premises {
 
     /// Panics unless these are the premises of a roll call.
     pub(crate) fn assert_valid(&self) {
-        assert!(Self::has_roll_call(self.bands) && self.bands.is_power_of_two());
+        assert!(Self::has_roll_call(self.bands));
         assert!(self.known < self.validators && self.colluders <= self.validators);
         assert!(self.committee <= self.validators);
     }

@@ -25,7 +25,7 @@ use crate::limits::lane_width;
 ///
 /// A network too small for two such bands has one, and every node then keeps the whole blob.
 pub fn column_bands(side: Side, validators: u32, custodians: u32) -> u16 {
-    let lanes = side.get() as u32 / u32::from(lane_width(side));
+    let lanes = side.columns() as u32 / u32::from(lane_width(side));
     1 << (validators / custodians.max(1)).clamp(1, lanes).ilog2()
 }
 
@@ -67,7 +67,6 @@ impl Band {
     /// A row band is always a single row, however small the network is. Safety rests on the
     /// columns, and rows only offer a second way to get a cell.
     pub fn count(context: &Context, axis: Axis) -> u16 {
-        debug_assert!(context.bands.is_power_of_two());
         match axis {
             Axis::Row => context.side.get() as u16,
             Axis::Column => context.bands,
@@ -76,7 +75,7 @@ impl Band {
 
     /// How many lines a band of `axis` has.
     pub fn width(context: &Context, axis: Axis) -> u16 {
-        context.side.get() as u16 / Self::count(context, axis)
+        if axis == Axis::Row { 1 } else { context.side.columns() as u16 / context.bands }
     }
 
     /// All bands of `axis`.
@@ -91,7 +90,7 @@ impl Band {
     }
 
     /// The column band that `lane` is part of.
-    pub fn of_lane(context: &Context, lane: u8) -> Self {
+    pub fn of_lane(context: &Context, lane: u16) -> Self {
         Self::of_line(
             context,
             LineId::new(Axis::Column, u16::from(lane) * lane_width(context.side)),
@@ -131,10 +130,10 @@ impl Band {
     ///
     /// If there is only one band, the lanes of the parity columns are left out: its custodians have
     /// the whole blob, and compute those columns themselves.
-    pub fn lanes(self) -> Range<u8> {
+    pub fn lanes(self) -> Range<u16> {
         debug_assert!(self.axis == Axis::Column && self.width.is_multiple_of(self.lane_width));
         let count = if self.is_only { self.width / 2 } else { self.width } / self.lane_width;
-        (self.index * count) as u8..((self.index + 1) * count) as u8
+        self.index * count..(self.index + 1) * count
     }
 }
 

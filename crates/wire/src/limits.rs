@@ -5,20 +5,20 @@ use std::net::SocketAddr;
 use larkspur_grid::{CELL_BYTES, PIECE_BYTES_MAX, Side};
 
 /// Columns in a lane, which is also the narrowest band. No grid has more than 128 lanes.
-pub const fn lane_width(side: Side) -> u16 {
-    if side.get() <= Side::FULL.get() { 4 } else { 8 }
+pub fn lane_width(side: Side) -> u16 {
+    side.lane_width() as u16
 }
 
 /// How many shards a cell is cut into, and so how many strands each used row of the grid makes.
 /// A piece then has 1,024 B, which with its proof is all that a datagram holds.
-pub const fn strands_per_row(side: Side) -> usize {
+pub fn strands_per_row(side: Side) -> usize {
     lane_width(side) as usize * CELL_BYTES / PIECE_BYTES_MAX
 }
 
 /// The most adjacent cells that one request for samples names. They lie within one lane.
 pub const ASK_CELLS_MAX: u16 = 4;
 /// The lane under which a request for repair names the pages of the manifest. No grid has so many.
-pub const MANIFEST_LANE: u8 = u8::MAX;
+pub const MANIFEST_LANE: u16 = u16::MAX;
 /// Strands under one signature. A node checks a signature per batch, and each piece carries a path
 /// within it.
 pub const BATCH_STRANDS: usize = 32;

@@ -113,7 +113,7 @@ impl ProvenStrand {
     }
 
     /// Its piece for `lane`.
-    pub fn piece(&self, lane: u8, hop: Hop) -> Piece {
+    pub fn piece(&self, lane: u16, hop: Hop) -> Piece {
         let (used_rows, proven) = (self.used_rows(), self.strand.proven_piece(lane.into()));
         Piece::new(hop, self.slot, used_rows, (self.index, lane), &self.proof, &proven)
     }

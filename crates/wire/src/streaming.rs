@@ -22,7 +22,7 @@ pub const PING_TURNS: RangeInclusive<u8> = 240..=255;
 
 /// The lanes that make the blob: half of all.
 pub fn lanes_needed(context: &Context) -> usize {
-    context.side.half() / usize::from(lane_width(context.side))
+    context.side.data_columns() / usize::from(lane_width(context.side))
 }
 
 /// The lanes outside its own band in which `member` is owed pieces: as many as it needs, and about a
@@ -31,7 +31,7 @@ pub fn lanes_owed(
     context: &Context,
     (member, key): (Validator, &PublicKey),
     custodians_of: impl Fn(Band) -> usize,
-) -> Vec<u8> {
+) -> Vec<u16> {
     let own = Band::assigned(context, key, Axis::Column).lanes();
     let (half, number) = (lanes_needed(context), member.0.to_le_bytes());
     let hashes: Vec<_> = (0..half.div_ceil(8) as u8)

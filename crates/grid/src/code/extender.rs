@@ -44,6 +44,25 @@ impl Extender {
         Task::Evaluate { shards, shard_bytes, first_point }.run();
     }
 
+    /// Pads the data, and replaces it by the coefficients of its polynomial.
+    pub fn interpolate(&mut self) {
+        self.pad();
+        let (shards, shard_bytes) = (&mut self.buffer[self.start..], self.shard_bytes);
+        Task::Interpolate { shards, shard_bytes, first_point: 0 }.run();
+    }
+
+    /// Takes the coefficients that `other` has.
+    pub fn copy_from(&mut self, other: &Self) {
+        self.reset(other.bytes().len() / other.shard_bytes, other.shard_bytes);
+        self.buffer.extend_from_slice(other.bytes());
+    }
+
+    /// Replaces coefficients by the `k` shards from `first_point` on.
+    pub fn evaluate(&mut self, first_point: usize) {
+        let (shards, shard_bytes) = (&mut self.buffer[self.start..], self.shard_bytes);
+        Task::Evaluate { shards, shard_bytes, first_point }.run();
+    }
+
     /// The shards, end to end.
     pub fn bytes(&self) -> &[u8] {
         &self.buffer[self.start..]

@@ -29,7 +29,7 @@ impl Leak {
         let mut input = Cursor::new(have);
         let victim = input.validator().ok()?;
         let (column, first, count) = (input.u16().ok()?, input.u16().ok()?, input.u16().ok()?);
-        let fits = usize::from(column) < side.get()
+        let fits = usize::from(column) < side.columns()
             && usize::from(first) + usize::from(count) <= side.get()
             && (count == 1 || (first | count).is_multiple_of(2));
         fits.then_some(Self { victim, line: LineId::Column(Column(column)), first, count })

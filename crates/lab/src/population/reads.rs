@@ -50,7 +50,10 @@ impl Population {
         if rng.chance(reads.whole_blob_share) {
             return Some(Read { at, slot, offset: 0, length: blob_len });
         }
-        let part_len = self.scenario.network.grid / 2 * CELL_BYTES;
+        let part_len = larkspur_grid::Side::new(self.scenario.network.grid)
+            .expect("it is valid")
+            .data_columns()
+            * CELL_BYTES;
         let offset = part_len * zipf(rng, blob_len.div_ceil(part_len), reads.zipf)?;
         Some(Read { at, slot, offset, length: part_len.min(blob_len - offset) })
     }

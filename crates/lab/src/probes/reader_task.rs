@@ -109,6 +109,6 @@ impl ReaderTask {
 /// Widens a read to one whole part, or to the whole blob. Clients' payloads can make a blob longer
 /// than the scenario's, so the scenario's end does not count.
 fn widen(participants: &Participants, offset: usize, length: usize) -> Range<usize> {
-    let part_bytes = participants.chain().network.side.half() * CELL_BYTES;
+    let part_bytes = participants.chain().network.side.data_columns() * CELL_BYTES;
     offset..if length > part_bytes { usize::MAX } else { offset + part_bytes }
 }

@@ -50,7 +50,7 @@ impl Committed {
     /// grid.
     pub fn of(Publication { header, grid }: &Publication, given: Option<&[u8]>) -> Self {
         let context = grid.manifest().context();
-        let side = context.side.get() as u16;
+        let side = context.side.columns() as u16;
         Self {
             commitment: header.id(context).into(),
             blob: given.map_or_else(|| Digest::of(&blob_in(grid)), Digest::of),
@@ -63,7 +63,7 @@ impl Committed {
 }
 
 fn parts(blob: &[u8], side: Side) -> Vec<(u64, Digest)> {
-    let length = side.half() * CELL_BYTES;
+    let length = side.data_columns() * CELL_BYTES;
     (0..).step_by(length).zip(blob.chunks(length).map(Digest::of)).collect()
 }
 
@@ -75,7 +75,7 @@ fn cells(grid: &Grid, column: u16) -> impl Iterator<Item = &[u8]> {
 fn blob_in(grid: &Grid) -> Vec<u8> {
     let (layout, side) = (grid.manifest().layout(), grid.manifest().context().side);
     let mut blob = Vec::with_capacity(layout.length());
-    for column in 0..side.half() as u16 {
+    for column in 0..side.data_columns() as u16 {
         blob.extend(cells(grid, column).flatten().take(layout.blob_range(Column(column)).len()));
     }
     blob

@@ -26,7 +26,7 @@ impl Archive {
     pub(super) fn derive(&mut self, env: &mut Env, source: &Custody) {
         let (slot, side) = (source.slot(), env.network().side);
         let Some(entry) = self.inventory.entries.get_mut(&slot) else { return };
-        let is_of_use = source.lines.len() >= side.half()
+        let is_of_use = source.lines.len() >= side.data_columns()
             && entry.is_custodian
             && entry.needs_repair()
             && entry.lacks_a_sound_line()
@@ -42,7 +42,7 @@ impl Archive {
         work.add(Op::BuildLine, side.get());
         if decodes {
             work.add(Op::Decode, source.manifest.layout().length());
-            work.add(Op::BuildLine, side.half() * side.get());
+            work.add(Op::BuildLine, side.data_columns() * side.get());
         }
         env.compute(Job::new(work, move || {
             if decodes {
@@ -94,7 +94,7 @@ impl Archive {
 /// Works out `row` from the columns of `source`, if those are half of all.
 pub(super) fn cut_row(row: LineId, Custody { manifest, lines, .. }: &Custody) -> Option<Line> {
     let columns = lines.iter().filter(|line| line.id().axis() == Axis::Column);
-    if columns.clone().count() < manifest.context().side.half() {
+    if columns.clone().count() < manifest.context().side.data_columns() {
         return None;
     }
     let cells =

@@ -29,6 +29,11 @@ impl ValidatorSet {
     /// The row and the column bands that `node` keeps in the slot of `context`, if it is a member.
     pub fn bands_of(&self, network: &Network, context: &Context, node: Identity) -> [KeptBands; 2] {
         let [row, home] = Band::both_assigned(context, &node.key).map(KeptBands::from);
+        if let Some((duties, index)) = self.duties(network).zip(self.index_of(node.validator))
+            && let Some(&first) = duties.first_lanes.get(index)
+        {
+            return [row, KeptBands::adjacent(context, first, duties.bands_at(index))];
+        }
         let count = self
             .duties(network)
             .and_then(|duties| Some(duties.bands_at(self.index_of(node.validator)?)));

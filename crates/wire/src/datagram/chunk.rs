@@ -108,11 +108,11 @@ pub struct Piece {
     slot: u64,
     used_rows: u16,
     strand: u16,
-    lane: u8,
+    lane: u16,
 }
 
 impl Piece {
-    const PROOF_OFFSET: usize = 11;
+    const PROOF_OFFSET: usize = 12;
     const PROVEN_OFFSET: usize = Self::PROOF_OFFSET + StrandProof::BYTES;
 
     /// Wraps `proven`: the piece, then its path within the strand.
@@ -120,7 +120,7 @@ impl Piece {
         hop: Hop,
         slot: u64,
         used_rows: u16,
-        (strand, lane): (u16, u8),
+        (strand, lane): (u16, u16),
         proof: &StrandProof,
         proven: &[u8],
     ) -> Self {
@@ -129,7 +129,7 @@ impl Piece {
         out.put_u32_le(slot as u32);
         out.put_u16_le(used_rows);
         out.put_u16_le(strand);
-        out.put_u8(lane);
+        out.put_u16_le(lane);
         proof.encode(&mut out);
         out.put_slice(proven);
         Self { encoded: out.into(), hop, slot, used_rows, strand, lane }
@@ -138,7 +138,7 @@ impl Piece {
     pub(super) fn decode(encoded: Bytes) -> Result<Self, Malformed> {
         let mut input = Cursor::new(&encoded[Hop::OFFSET..]);
         let (hop, slot) = (Hop::decode(&mut input)?, input.slot()?);
-        let (used_rows, strand, lane) = (input.u16()?, input.u16()?, input.u8()?);
+        let (used_rows, strand, lane) = (input.u16()?, input.u16()?, input.u16()?);
         if encoded.len() < Self::PROVEN_OFFSET {
             return Err(Malformed);
         }
@@ -171,7 +171,7 @@ impl Piece {
     }
 
     /// The lane whose columns it helps to rebuild.
-    pub fn lane(&self) -> u8 {
+    pub fn lane(&self) -> u16 {
         self.lane
     }
 

@@ -17,7 +17,7 @@ pub struct Want {
     /// Numbers this member's requests to this custodian for this lane. Answers repeat it.
     pub turn: u8,
     /// The lane.
-    pub lane: u8,
+    pub lane: u16,
     /// The most pieces to send. A request for none only measures the round trip.
     pub count: u8,
     /// For how long after its arrival the request may be served.
@@ -46,7 +46,7 @@ pub struct Streamed {
     /// The [`Want::turn`] that it answers.
     pub turn: u8,
     /// The lane.
-    pub lane: u8,
+    pub lane: u16,
     /// The strand.
     pub strand: u16,
     /// Whether the request gets nothing more, because it is filled or the custodian lacks the rest.
@@ -95,7 +95,7 @@ impl Listed {
 impl Want {
     /// Appends the fields that follow the slot.
     pub(super) fn encode(&self, out: &mut Vec<u8>) {
-        out.put_slice(&[self.turn, self.lane, self.count]);
+        out.put_slice(&[self.turn, self.lane as u8, self.count]);
         out.put_u16_le(self.ttl_ms);
         let is_long = !self.strands.iter().all(Listed::is_short);
         out.put_u8(u8::from(self.wants_bitmap) + 2 * u8::from(is_long));
@@ -120,7 +120,15 @@ impl Want {
         if form > 3 || is_long == strands.iter().all(Listed::is_short) {
             return Err(Malformed);
         }
-        Ok(Self { slot, turn, lane, count, ttl_ms, wants_bitmap: form % 2 == 1, strands })
+        Ok(Self {
+            slot,
+            turn,
+            lane: lane.into(),
+            count,
+            ttl_ms,
+            wants_bitmap: form % 2 == 1,
+            strands,
+        })
     }
 }
 
@@ -149,7 +157,7 @@ impl Streamed {
 
     /// Appends the fields that follow the slot.
     pub(super) fn encode(&self, out: &mut Vec<u8>) {
-        out.put_slice(&[self.turn, self.lane]);
+        out.put_slice(&[self.turn, self.lane as u8]);
         out.put_u16_le(self.strand);
         out.put_slice(&[self.is_last.into(), self.origin.is_some().into()]);
         if let Some(origin) = &self.origin {
@@ -167,7 +175,7 @@ impl Streamed {
         Ok(Self {
             slot: input.slot()?,
             turn: input.u8()?,
-            lane: input.u8()?,
+            lane: input.u8()?.into(),
             strand: input.u16()?,
             is_last: input.bool()?,
             origin: input.bool()?.then(|| origin(input)).transpose()?,

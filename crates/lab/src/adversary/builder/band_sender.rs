@@ -19,7 +19,7 @@ const SURPLUS: f64 = 1.2;
 
 #[derive(Clone)]
 struct Delivery {
-    lane: u8,
+    lane: u16,
     hop: Hop,
     /// The custodians that are sent the pieces, in turn.
     custodians: Vec<Validator>,

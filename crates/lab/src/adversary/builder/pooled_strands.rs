@@ -53,7 +53,7 @@ impl PooledStrands {
             _ => withheld(blob),
         };
         let is_released = |lane: usize| {
-            let band = Band::of_lane(&context, lane as u8);
+            let band = Band::of_lane(&context, lane as u16);
             band.lines().all(|line| reserve.has_released(line))
         };
         let is_kept = |&row: &u16| !reserve.has_released(LineId::new(Axis::Row, row));
@@ -76,7 +76,7 @@ impl PooledStrands {
     }
 
     /// A bit for each strand whose piece of `lane` may be given.
-    pub fn bitmap(&self, lane: u8) -> Vec<u8> {
+    pub fn bitmap(&self, lane: u16) -> Vec<u8> {
         let mut bits = vec![0; self.strands.len().div_ceil(8)];
         for strand in self.strands.iter().filter(|strand| self.may_give(lane, strand)) {
             bits[usize::from(strand.index / 8)] |= 1 << (strand.index % 8);
@@ -84,7 +84,7 @@ impl PooledStrands {
         bits
     }
 
-    fn may_give(&self, lane: u8, strand: &ProvenStrand) -> bool {
+    fn may_give(&self, lane: u16, strand: &ProvenStrand) -> bool {
         let is_blob = usize::from(strand.index) < strand.layout.needed();
         (self.released.get(usize::from(lane)))
             .is_some_and(|&is_released| is_released || is_blob && strand.index != self.kept_back)

@@ -215,7 +215,7 @@ impl Attacker<'_> {
 
     /// The shortest message that a node must authenticate and hand to its live slot, which has no use for it.
     pub fn noise(&self) -> Message {
-        Message::Greet { slot: self.slot() }
+        Message::Greet { strands: u16::MAX, slot: self.slot() }
     }
 
     /// A poll that its recipient must keep, and must answer if this node has seen the slot's header.

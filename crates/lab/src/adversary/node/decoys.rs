@@ -13,7 +13,7 @@ use super::attacker::{Attacker, SlotState};
 #[derive(Default)]
 pub(super) struct Decoys {
     /// The strand and lane of each piece that has been given.
-    given: FxHashSet<(u16, u8)>,
+    given: FxHashSet<(u16, u16)>,
 }
 
 impl Decoys {

@@ -20,7 +20,7 @@ const FLIGHT_MAX: Duration = Duration::from_millis(150);
 #[derive(Default)]
 pub(super) struct Herder {
     /// The strand and lane of each piece that has been considered.
-    seen: FxHashSet<(u16, u8)>,
+    seen: FxHashSet<(u16, u16)>,
 }
 
 impl Herder {

@@ -9,7 +9,7 @@ pub(super) struct LaneStock {
     /// The pieces in the order of their arrival, each with whether only colluders have its strand.
     pieces: Vec<(Piece, bool)>,
     /// The place of each, by lane and strand.
-    places: FxHashMap<(u8, u16), u32>,
+    places: FxHashMap<(u16, u16), u32>,
 }
 
 impl LaneStock {
@@ -46,7 +46,7 @@ impl LaneStock {
 
     /// The strands that honest nodes have spread in `lane`, oldest first. They are much the same in
     /// every lane.
-    pub fn common_strands(&self, lane: u8) -> impl Iterator<Item = u16> {
+    pub fn common_strands(&self, lane: u16) -> impl Iterator<Item = u16> {
         let common =
             self.pieces.iter().filter(move |(piece, stray)| piece.lane() == lane && !stray);
         common.map(|(piece, _)| piece.strand())

@@ -33,7 +33,7 @@ const PINGS: usize = 16;
 #[derive(Default)]
 pub(super) struct StreamHoard {
     /// The honest custodians of the lanes that it is owed, each with how many requests it gets in a round.
-    servers: Vec<(Validator, u8, usize)>,
+    servers: Vec<(Validator, u16, usize)>,
     round: usize,
     /// The place of the next server, and the requests that it has had in this round.
     place: usize,

@@ -52,7 +52,7 @@ impl Download {
         let mut fetcher = NodeFetcher::new(env, entry, known, DOWNLINK_SHARE);
         fetcher.set_stake(STAKE_FOR_BLOB);
         let mut columns = fetcher.shuffled_columns(env);
-        columns.retain(|id| taken.len() < env.network().side.half() && !taken.contains(id));
+        columns.retain(|id| taken.len() < env.network().side.data_columns() && !taken.contains(id));
         for column in columns {
             match known.and_then(|known| known.lines.iter().find(|own| own.id() == column)) {
                 Some(own) => fetcher.supply(own.clone()),
@@ -90,7 +90,7 @@ impl Download {
 
     /// Whether it may go on although another slot is waiting. It may once, briefly, if it is half done.
     pub fn may_finish(&mut self, env: &Env) -> bool {
-        2 * self.gathered >= env.network().side.half()
+        2 * self.gathered >= env.network().side.data_columns()
             && env.now() < *self.yields_at.get_or_insert(env.now() + FINISH_GRACE)
     }
 
@@ -100,7 +100,7 @@ impl Download {
 
     /// Whether all the columns that it takes have been gathered.
     pub fn is_complete(&self, env: &Env) -> bool {
-        self.gathered == env.network().side.half()
+        self.gathered == env.network().side.data_columns()
     }
 
     pub fn had_grace(&self) -> bool {

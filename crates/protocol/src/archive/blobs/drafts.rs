@@ -33,7 +33,7 @@ struct Draft {
 
 impl Draft {
     fn is_complete(&self) -> bool {
-        self.taken.len() == self.unwritten.manifest.context().side.half()
+        self.taken.len() == self.unwritten.manifest.context().side.data_columns()
     }
 
     fn is_waiting(&self) -> bool {

@@ -25,7 +25,7 @@ impl Archive {
         if (self.is_streaming(slot) || self.wants_blob(slot))
             && self.inventory.entries.get(&slot).is_some_and(|entry| !entry.is_band_a_blob)
             && let Some(own) = self.cache.own_columns(slot)
-            && own.lines.len() >= env.network().side.half()
+            && own.lines.len() >= env.network().side.data_columns()
         {
             cov_mark::hit!(own_columns_are_held);
             self.blobs.confirmer.drafts.add(own.clone());

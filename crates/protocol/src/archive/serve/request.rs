@@ -33,7 +33,10 @@ impl Request {
             Message::Fetch(fetch) => {
                 let pairs = fetch.pairs();
                 let lines_end = usize::from(fetch.line.index()) + usize::from(fetch.lines);
-                if fetch.count == 0 || pairs.end as usize > side.half() || lines_end > side.get() {
+                if fetch.count == 0
+                    || pairs.end as usize > side.half()
+                    || lines_end > side.get().max(side.columns())
+                {
                     return Err(Dropped::Malformed);
                 }
                 let (first, count) = (2 * pairs.start as u16, 2 * pairs.len() as u16);

@@ -21,6 +21,8 @@ use crate::tuning::sampling::ROW_PATIENCE;
 
 /// How many cells a round asks for, as a multiple of those that are lacking.
 const SPARE: f64 = 1.25;
+/// The same, where it knows who has its columns.
+const SPARE_OF_READY: f64 = 1.08;
 /// The most custodians of which nothing is known that are asked for one lane in a round.
 const STRANGERS_MAX: usize = 3;
 
@@ -38,7 +40,8 @@ pub(super) struct RowRepair {
 impl RowRepair {
     /// Begins to gather `row` from all bands but the `late` ones.
     pub fn new(env: &mut Env, slot: &SlotContext, row: Row, late: &[Band]) -> Self {
-        let columns = (0..env.network().side.get() as u16).step_by(ASK_CELLS_MAX.into());
+        let run = run(slot);
+        let columns = (0..env.network().side.columns() as u16).step_by(run.into());
         let is_late = |column| late.contains(&Band::of_line(&slot.context, column_line(column)));
         let mut lanes: Vec<_> = columns.filter(|&it| !is_late(it)).map(|it| (it, 0)).collect();
         lanes.shuffle(&mut env.rng);
@@ -65,9 +68,9 @@ impl RowRepair {
         debug_assert!(self.lacks(column), "a cell that came twice could decode the row twice");
         self.cells.insert(column.0, cell);
         let side = env.network().side;
-        (self.cells.len() == side.half()).then(|| {
-            env.work.add(Op::Decode, side.half() * larkspur_grid::CELL_BYTES);
-            env.work.add(Op::BuildLine, side.get());
+        (self.cells.len() == side.data_columns()).then(|| {
+            env.work.add(Op::Decode, side.data_columns() * larkspur_grid::CELL_BYTES);
+            env.work.add(Op::BuildLine, side.columns());
             let cells = self.cells.iter().map(|(&column, cell)| (column, &cell[..]));
             Line::rebuild(manifest, LineId::Row(self.row), cells)
         })
@@ -88,16 +91,22 @@ impl RowRepair {
         }
         self.round_at = env.now() + ROW_PATIENCE;
         self.requests.clear();
-        let cells = &self.cells;
-        self.lanes.retain(|&(first, _)| cells.range(first..first + ASK_CELLS_MAX).count() < 2);
-        let lacking = env.network().side.half().saturating_sub(cells.len());
-        let mut lanes_wanted = SPARE * lacking.div_ceil(ASK_CELLS_MAX.into()) as f64 + 2.0;
+        let (cells, run) = (&self.cells, run(slot));
+        self.lanes.retain(|&(first, _)| cells.range(first..first + run).count() < 2);
+        let lacking = env.network().side.data_columns().saturating_sub(cells.len());
+        let ready = &slot.ready.borrow().0;
+        let spare = if ready.is_empty() { SPARE } else { SPARE_OF_READY };
+        let mut lanes_wanted = spare * lacking.div_ceil(run.into()) as f64 + 2.0;
 
         // A member keeps to the order of its lots, since only its first few custodians owe it rows.
-        let trusted = |sources: &SampleSources, (first, asked): (u16, usize)| {
-            sources.server_of(slot, column_line(first)).filter(|_| asked == 0 && !slot.in_committee)
+        let trusted = |sources: &mut SampleSources, (first, asked): (u16, usize)| {
+            let mut custodians = sources.of(env, slot, column_line(first)).iter().copied();
+            let ready = custodians.find(|peer| ready.contains(peer));
+            let server = sources.server_of(slot, column_line(first)).filter(|_| !slot.in_committee);
+            ready.or(server).filter(|_| asked == 0)
         };
-        self.lanes.sort_by_key(|&lane| trusted(sources, lane).is_none());
+        // A lane that has been asked in vain may have no honest custodian, so it goes last.
+        self.lanes.sort_by_cached_key(|&lane| (trusted(sources, lane).is_none(), lane.1));
         // The chance that each lane will not come of what this round has asked so far.
         let mut failing = vec![1.0; self.lanes.len()];
         for index in (0..failing.len()).cycle().take(STRANGERS_MAX * failing.len()) {
@@ -113,7 +122,7 @@ impl RowRepair {
             (failing[index], lanes_wanted) = (failing[index] - gain, lanes_wanted - gain);
             self.lanes[index].1 += 1;
             let position = Position { row: self.row, column: Column(first) };
-            let ask = Message::Ask { slot: slot.info.slot, position, count: ASK_CELLS_MAX as u8 };
+            let ask = Message::Ask { slot: slot.info.slot, position, count: run as u8 };
             self.requests.push_back((peer, ask));
         }
     }
@@ -126,6 +135,11 @@ impl RowRepair {
     pub fn round_at(&self) -> Time {
         self.round_at
     }
+}
+
+/// The cells that one request asks for.
+fn run(slot: &SlotContext) -> u16 {
+    ASK_CELLS_MAX.min(slot.kept.home().lane_width)
 }
 
 fn column_line(column: u16) -> LineId {

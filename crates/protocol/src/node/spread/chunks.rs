@@ -19,7 +19,7 @@ pub(super) enum Chunk {
 }
 
 /// A chunk's lane, and its index in that lane's code.
-pub(super) type ChunkId = (u8, u16);
+pub(super) type ChunkId = (u16, u16);
 
 impl Chunk {
     pub fn id(&self) -> ChunkId {
@@ -111,7 +111,7 @@ impl ChunkStore {
     }
 
     /// The chunks of `lane`, if this node collects that lane.
-    pub fn of(&self, lane: u8) -> Option<&LaneChunks> {
+    pub fn of(&self, lane: u16) -> Option<&LaneChunks> {
         match lane {
             MANIFEST_LANE => Some(&self.pages),
             _ => self.lanes.get(self.kept.place_of_lane(lane)?),
@@ -128,7 +128,7 @@ impl ChunkStore {
     }
 
     /// Every lane that cannot be decoded yet, with its chunks.
-    pub fn incomplete(&self) -> impl Iterator<Item = (u8, &LaneChunks)> {
+    pub fn incomplete(&self) -> impl Iterator<Item = (u16, &LaneChunks)> {
         let all =
             iter::once((MANIFEST_LANE, &self.pages)).chain(self.kept.lanes().zip(&self.lanes));
         all.filter(|(_, held)| held.completed_at().is_none())

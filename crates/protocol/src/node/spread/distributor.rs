@@ -103,7 +103,7 @@ impl Distributor {
             return Ok(None);
         };
         env.work.add(Op::Decode, layout.strand_bytes());
-        env.work.add(Op::ExtendStrand, layout.strand_bytes());
+        env.work.add(Op::ExtendStrand, layout.side().as_doubled(layout.strand_bytes()));
         let (proof, data) = shape.join(&layout, &shards).ok_or(Dropped::Malformed)?;
         env.note(seed.slot, EventKind::Distributing);
         Ok(Some(ProvenStrand::extend(seed.slot, layout, index, proof, &data)))
@@ -244,7 +244,7 @@ impl Task {
             if round < band.len() {
                 let (chunk, message) = match &self.payload {
                     Payload::Strand(strand) => {
-                        let piece = strand.piece(target as u8, Hop::ToRelay);
+                        let piece = strand.piece(target as u16, Hop::ToRelay);
                         ((piece.lane(), piece.strand()), Message::Piece(piece))
                     }
                     Payload::Page(it) => ((MANIFEST_LANE, it.index()), Message::Page(it.clone())),

@@ -62,7 +62,7 @@ pub(super) fn job(
 fn evidence(passed: Custody, lane: Option<&Vec<Chunk>>) -> Evidence {
     let Custody { header, manifest, lines } = passed;
     let Some(lane) = lane else {
-        let data_columns = lines[..manifest.context().side.half()].to_vec();
+        let data_columns = lines[..manifest.context().side.data_columns()].to_vec();
         return Evidence::BadParity { header, manifest, data_columns };
     };
     let pieces = lane.iter().filter_map(|chunk| match chunk {

@@ -24,7 +24,7 @@ pub(super) enum Stage {
 
 #[derive(Default)]
 pub(super) struct Lane {
-    pub index: u8,
+    pub index: u16,
     pub stage: Stage,
     /// Its custodians, in ascending order. A lane of the member's own band has none: it is relayed.
     pub sources: Vec<Source>,
@@ -48,7 +48,7 @@ pub(super) struct Lane {
 }
 
 impl Lane {
-    pub fn new(index: u8, sources: Vec<Source>) -> Self {
+    pub fn new(index: u16, sources: Vec<Source>) -> Self {
         debug_assert!(sources.is_sorted_by_key(|source| source.peer));
         Self { index, sources, ..Self::default() }
     }

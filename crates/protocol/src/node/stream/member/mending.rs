@@ -21,9 +21,9 @@ use crate::node::settings::ColumnCheck;
 pub(in crate::node) struct Decoded {
     pub slot: u64,
     /// The lane that it has rebuilt, if any, with its columns unless they contradict the manifest.
-    pub(in crate::node::stream) lane: Option<(u8, Option<Custody>)>,
+    pub(in crate::node::stream) lane: Option<(u16, Option<Custody>)>,
     /// Further pieces, each with its lane and its strand.
-    pub(super) pieces: Vec<(u8, u16, Bytes)>,
+    pub(super) pieces: Vec<(u16, u16, Bytes)>,
 }
 
 /// The job that rebuilds the columns of a full `lane` and checks them against the manifest, which is
@@ -79,8 +79,9 @@ pub(super) fn strands_job(
         for (strand, lacking, had) in tasks {
             let all = layout.decode_strand(had.iter().map(|(lane, piece)| (*lane, &piece[..])));
             let all = all.expect("the strand has enough distinct pieces");
-            let piece =
-                |lane: u8| &all[usize::from(lane) * layout.piece_bytes()..][..layout.piece_bytes()];
+            let piece = |lane: u16| {
+                &all[usize::from(lane) * layout.piece_bytes()..][..layout.piece_bytes()]
+            };
             pieces.extend(
                 lacking.into_iter().map(|lane| (lane, strand, Bytes::copy_from_slice(piece(lane)))),
             );

@@ -35,7 +35,7 @@ impl Trees {
     }
 
     /// The entry that asks for the piece of `strand` in `lane`, with the proof that it still needs.
-    pub fn entry(&self, strand: u16, lane: u8) -> Listed {
+    pub fn entry(&self, strand: u16, lane: u16) -> Listed {
         let leaf = self.layout.lanes() + usize::from(lane);
         let known = |tree: &Tree| (0..).find(|height| tree[leaf >> height].is_some());
         Listed {
@@ -50,7 +50,7 @@ impl Trees {
         &mut self,
         env: &mut Env,
         terms: &Terms,
-        (strand, lane): (u16, u8),
+        (strand, lane): (u16, u16),
         proven: &[u8],
         origin: Option<&Origin>,
     ) -> Option<()> {
