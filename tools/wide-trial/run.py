@@ -54,7 +54,7 @@ def main() -> None:
     count, power, links, places, least = NETWORKS[network]
     switches = {"SHARD_PLACES": places, "SHARD_LEAST": least, "SHARD_NO_STREAMS": 1, "SHARD_ROW_WAIT_MS": 100}
     switches |= {"SHARD_STRAIGHT": 1} if count <= 1000 else {}
-    switches |= {"SHARD_OFFER_MS": 2000} if network == "mixed" else {"SHARD_STRAND_CAP": 1}
+    switches |= {"SHARD_OFFER_MS": 2000 if network == "mixed" else 1000} if power else {"SHARD_STRAND_CAP": 1}
     # `scattered` is today's grid, and `wide-today` has its data columns. The others have two columns in a lane.
     side, data_columns = (1024, 512) if int(mib) > 32 else (512, 256)
     data_lanes, samples = int(design.partition(":")[2] or 64), 75
