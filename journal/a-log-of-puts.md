@@ -15,7 +15,7 @@ Twelve open bugs lost a durable put or answered wrongly about one, and each fix 
 
 ## The design
 
-- **One log.** It has five kinds of record: a durable put, a window, a confirmation, a charge and a debt. No record changes. Of two with one subject the later counts, so any union of copies is a valid log.
+- **One log.** It has six kinds of record: a durable put, a window, a confirmation, a charge, a debt and [a setback](bugs/puts-55.md). No record changes. Of two with one subject the later counts, so any union of copies is a valid log.
 - **Two copies.** A batch goes to `data_dir` and then to `log/KEY/N` in the archive, which is created only if absent. A start takes the union. Every 512 batches a checkpoint repeats what still matters, which bounds what a start reads.
 - **Spools.** Payloads that come together share one, whose name is never used again. They are read from there for each offer, and are not kept in memory.
 - **A planner without I/O** gives each payload its next step. The status is a function of that step.

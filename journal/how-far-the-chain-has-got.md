@@ -35,7 +35,7 @@ Let the gateway's clock, its client and every reporter be two slots behind. Ther
 **The client has been punctual for a moment.** The old rule gave no wrong 404 then, and this one did as it was first built. That is closed again. The gateway carries its most punctual announcement of the last hour forward by the steady clock,
 and the ledger must reach that time too (`pace.rs`). The inputs are exactly those of [gateway-49](bugs/gateway-49.md), where all is well and two announcements were early. They differ only once the ledger has grown by the lead, so a 404 that comes sooner is wrong in one of the two.
 The wait is therefore the least possible. What was a fault in gateway-49 is that it ended in a 503, and now it ends in the 404.
-A restart forgets that announcement, and so does the end of the hour. The gateway is then in the second case.
+A restart used to forget that announcement, and so did the end of the hour. It is now [kept until a nonce refutes it](bugs/open-5.md).
 
 **Nothing has ever been punctual.** No design closes this from the inputs that a gateway has:
 
@@ -70,7 +70,7 @@ They lost by argument, but for the two that say otherwise.
 
 ## What it costs
 
-- One named host that reports too far ahead stops Keccak 404s until it is removed. A median used to outvote it.
+- One named host that reports too far ahead stopped Keccak 404s until it was removed, and [now slows them](bugs/open-5.md). A median used to outvote it.
 - A named host that is silent adds 3 s to each 404.
 - A boot node that follows no chain has no report, where it had a clock.
 
@@ -108,6 +108,6 @@ The seeded histories start such gateways among their other faults, and find the 
 | gateway-10, clock-11 | `host_behind`, `host_behind_without_boot`, `own_boot_record` |
 | clock-6, clock-10 | `paused_gateway`, `a_round_that_began_before_a_get_came_does_not_speak_for_it`, `no_clock_keeps_a_slot_from_counting_as_begun_four_seconds_after_its_announcement` |
 | gateway-14, gateway-55 | `a_withheld_batch_gets_its_404_where_finality_takes_three_slots_or_more`, `a_withheld_batch_gets_its_404_on_a_chain_that_decides_whole_epochs` |
-| gateway-45, gateway-56 | `early_announcements_put_a_404_off_by_their_lead_at_most_and_for_an_hour` |
+| gateway-45, gateway-56 | `early_announcements_put_a_404_off_by_their_lead_at_most_and_not_for_good` |
 | gateway-48 | `unreporting_node` |
 | security-15, security-17 | `only_colluders_heard`, `evicted_clocks`, `restart_without_boot`, and the tests of `discovery/report.rs` |

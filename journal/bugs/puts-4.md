@@ -6,22 +6,34 @@
 
 **Fix.** At one gateway, an ordinary put of a queued payload waits for the durable put. The builder keeps each gateway's condition apart, and takes a follower only with all of its own gateway's line. So nobody can bring B1 or B2 forward.
 
-**Open.** If X is put at another gateway, X itself can still come before A3. No design prevents that: the other gateway may reach a builder that the first cannot, and must then confirm its put. A builder could hold X back when it has both offers. That was not built, because any gateway that had learnt a payload could then keep it out of blobs behind a backlog of its own.
+If X is put at another gateway H, its offer now *yields*: the builder holds it until all that any offer puts before those bytes is in the blob. H stops yielding two slots before its timeout, which by default is after three slots.
+[The options](../what-a-gateway-cannot-know.md#the-order-across-gateways) say why H keeps that count, and not the builder.
 
-**Test.** `an_ordinary_put_of_the_same_bytes_cuts_no_line`, `another_gateways_offer_frees_no_follower` and `two_followers_of_one_payload_do_not_stand_in_for_each_other`. `a_put_of_the_same_bytes_at_another_gateway_passes_nothing` is expected to fail.
+**Test.** `an_ordinary_put_of_the_same_bytes_cuts_no_line`, `a_put_of_the_same_bytes_at_another_gateway_passes_nothing`, `an_offer_that_yields_passes_no_line`, `no_gateway_holds_back_anothers_put_past_its_timeout`, `another_gateways_offer_frees_no_follower` and `two_followers_of_one_payload_do_not_stand_in_for_each_other`.
 
-**Cost.** That ordinary put takes as long as the line before it.
+**Cost.** That put takes as long as the line before it, or three slots more than usual. So does one whose bytes a hostile gateway has learnt, or that a dead gateway had on offer.
 
 **Found by.** A tester, on real processes.
 
-**Proof that no design avoids it.** Take a client that has X queued behind A at gateway G, and a second gateway H that shares nothing with G but the chain. Somebody puts X at H, while G cannot reach any builder.
-To H and to the builders this history is the same as one in which G has no put at all, and there H must publish X. So X is listed in the namespace before A. No later act can unlist it.
-G could publish X a second time after A, and report that copy. That was weighed with the log of puts, and rejected: followers of the namespace would still see X first, and would now see it twice.
+## What is left, and why no design avoids it
+
+A client has X queued behind A at gateway G, and somebody puts X at H. Assume that a put is confirmed within its timeout if its gateway reaches an honest builder whose blobs have room for it and are accepted, whatever other gateways do.
+
+1. **G reaches no builder,** and shares nothing with H but the chain. To H and the builders this is the history in which G has no put, where X must be published. No later act can unlist it.
+   `a_line_that_reaches_no_builder_is_not_passed` is marked.
+2. **The puts before X do not fit into the blobs before H's timeout.** By the assumption X is in one of those blobs, so it comes before one of them. To drop the assumption lets any gateway that has learnt a payload keep it out, behind a line of its own that looks the same.
+   `a_line_that_outlasts_anothers_timeout_is_not_passed` is marked. Its timeout allows one blob, and the line needs two.
+
+G could publish X a second time after A, and report that copy. Followers of the namespace would still see X first, and would now see it twice.
+
+**What the proof does not cover.** X can also pass in these cases, which another design could narrow:
+
+- H stops yielding two slots before its timeout, where one would do if every blob were accepted. Its wait counts from when its put came, so failed slots and its own backlog use that up too.
+- G reaches the builder and has no offer of X there, because its line is stuck, the builder's queue is full, or it awaits a decision from the last builder. G could send the digest alone.
+- H is dishonest, or runs 4bc85499, and never yields. A builder that stays in office could hold X by its own count.
 
 ## An independent check
 
-This judgement is model-labelled, and was made by reading.
+This judgement is model-labelled, and was made by reading, before offers yielded.
 
-**It stands in part:** if G can reach no builder, no design keeps X from being listed before A.
-
-The marked test lies outside. Both of its gateways reach the builder, which has both offers and could hold X back. That this could be abused is a reason against it, and no proof. The test would lie inside if G were cut off until H's put is confirmed.
+**Case 1 stands.** The test that was marked then lay outside it, since both of its gateways reached the builder. That test now passes. Case 2 has not been checked.

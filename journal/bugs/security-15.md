@@ -56,3 +56,5 @@ It falls for a gateway that can put. On a report that is far ahead, it puts a no
 This assumes nothing more, since in B the nonce cannot land below n + k. It costs one put for each liar. The marked test's gateway can put, so the test lies outside the proof.
 
 **Merged** with [open-5](open-5.md), whose name its test now has in its mark.
+
+**Fixed** there for a gateway that can put, by a nonce. The test passes, and has no mark.

@@ -14,7 +14,7 @@ pub use self::denial::Fallback;
 pub use self::offer::{Offer, Sender, Standing, hash_payload, offer_stands};
 pub use self::offer_server::{
     AFTER_HEADER, Gateways, LAST_LARGE_HEADER, NO_ROOM_HEADER, OfferServer, SLOT_START_HEADER,
-    TICKET_HEADER, offer_url,
+    TICKET_HEADER, YIELDS_HEADER, offer_url,
 };
 pub use self::own_blobs::{BlobRefusal, OwnBlobs, sealing_time};
 pub use self::queue::Queue;

@@ -44,6 +44,8 @@ pub struct Standing {
     pub after: Option<Digest>,
     /// A number that rises along a line of such payloads. They arrive in any order, so a full queue needs it to keep the front.
     pub ticket: Option<u64>,
+    /// Whether it can wait while another offer has the same bytes behind an earlier payload.
+    pub yields: bool,
 }
 
 /// Why a payload was not queued.

@@ -13,6 +13,7 @@
 //! `Larkspur-Client-Large` names in the same way the last slot in which that client had a payload of over half a blob.
 //! A dot and a namespace may follow the digest. `Larkspur-After` gives the digest of a payload that this one must follow,
 //! and `Larkspur-Ticket` a number that is greater than that payload's. A full queue keeps a client's lowest tickets.
+//! An offer with `Larkspur-Yields` also follows whatever other offers of the same bytes must follow.
 //!
 //! A 202 has `Larkspur-No-Room` if the chain's own payloads have lately left no room for the payload.
 //! A 202 promises nothing. The queue is in memory, and gateways go by what they find in blobs.
@@ -55,6 +56,8 @@ pub const LAST_LARGE_HEADER: &str = "larkspur-client-large";
 pub const AFTER_HEADER: &str = "larkspur-after";
 /// The header that gives an offer's [`Standing::ticket`].
 pub const TICKET_HEADER: &str = "larkspur-ticket";
+/// The header of an offer that [yields](Standing::yields).
+pub const YIELDS_HEADER: &str = "larkspur-yields";
 /// The header of an answer for which [`Queue::never_fits`] holds.
 pub const NO_ROOM_HEADER: &str = "larkspur-no-room";
 
@@ -236,6 +239,7 @@ async fn offer(
         last_large: Time(header(&headers, LAST_LARGE_HEADER).unwrap_or(0)),
         after: header(&headers, AFTER_HEADER).map(|Hex(digest)| Digest(digest)),
         ticket: header(&headers, TICKET_HEADER),
+        yields: headers.contains_key(YIELDS_HEADER),
     };
     let start = header(&headers, SLOT_START_HEADER).map(Time);
     let offer = Offer { sender: Sender { gateway, client }, start, standing };

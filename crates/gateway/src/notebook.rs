@@ -3,7 +3,7 @@
 //! | File, under `gateway/` and a name for the chain and the gateway's first key | Each line |
 //! |---|---|
 //! | `archive` | the identity of the gateway's archive, and then its origin and its reach |
-//! | `pace` | the machine's boot, when the most punctual announcement was due, and the uptime when it came |
+//! | `pace` | the machine's boot, when the most punctual announcement was due, the uptime when it came, and its lead over the wall clock |
 //! | `receipts/SLOT` | a receipt that the archive has had for that slot |
 //! | `disputes/SLOT` | a record that the consensus client's decision on that slot has contradicted |
 //! | `damaged/SLOT` | none: the archive has lost something of that slot, which could not be mended |

@@ -11,7 +11,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use larkspur_builder::{
     AFTER_HEADER, LAST_LARGE_HEADER, NO_ROOM_HEADER, SLOT_START_HEADER, Standing, TICKET_HEADER,
-    offer_url,
+    YIELDS_HEADER, offer_url,
 };
 use larkspur_http::Party;
 use larkspur_http::ration::{Claim, Ration};
@@ -242,6 +242,9 @@ impl Builders for OfferPorts {
             }
             if let Some(ticket) = standing.ticket {
                 request = request.header(TICKET_HEADER, ticket);
+            }
+            if standing.yields {
+                request = request.header(YIELDS_HEADER, 1);
             }
             let answer = request.timeout(timeout).body(body).send().await?;
             // A connection is used again only if its answer has been read. A long one is not.

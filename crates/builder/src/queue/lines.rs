@@ -4,12 +4,15 @@
 //! has that other before it may then take it. Once the other is published, the gateway renews the
 //! offer without the condition, so a builder need not know what earlier blobs held.
 //!
-//! A line is one gateway's. Another gateway's offer of the same bytes may bring that one payload
-//! forward, since nobody must be able to hold a payload back. It frees nothing that is behind it.
+//! A line is one gateway's. Another offer of the same bytes, in any namespace, waits for that line as
+//! long as it [yields](crate::Standing::yields). Its own gateway says for how long, so nobody can hold
+//! a payload back beyond that, however often the builder changes. An offer that does not yield brings
+//! that one payload forward, and frees nothing that is behind it.
 
 use std::collections::{HashMap, HashSet};
 
 use larkspur_http::Party;
+use larkspur_rollup::bundle::Digest;
 use larkspur_rollup::namespace::PutId;
 use larkspur_wire::{Time, Timing};
 
@@ -26,12 +29,13 @@ pub(super) struct Link {
     /// The start of the slot that it names.
     start: Option<Time>,
     after: Option<PutId>,
+    yields: bool,
 }
 
 impl Link {
     pub fn new(id: PutId, offer: &Offer) -> Self {
         let after = offer.standing.after.map(|digest| PutId { digest, namespace: id.namespace });
-        Self { start: offer.start, after }
+        Self { start: offer.start, after, yields: offer.standing.yields }
     }
 
     /// Takes in another offer of the same gateway. Offers arrive in any order.
@@ -40,6 +44,7 @@ impl Link {
             *self = other;
         } else if other.start == self.start {
             self.after = self.after.and(other.after);
+            self.yields &= other.yields;
         }
     }
 
@@ -56,6 +61,9 @@ pub(super) struct Lines {
     ranks: HashMap<PutId, Rank>,
     /// The payload before each, in each gateway's line.
     earlier: HashMap<(Party, PutId), Option<PutId>>,
+    /// All that any offer puts before each payload. One that has lapsed counts too, since its gateway
+    /// renews it only once the chain has decided.
+    awaited: HashMap<Digest, Vec<PutId>>,
 }
 
 impl Lines {
@@ -66,7 +74,10 @@ impl Lines {
         timing: Timing,
     ) -> Self {
         let (mut followers, mut reached) = (HashMap::<_, Vec<_>>::new(), Vec::new());
+        let mut awaited = HashMap::<_, Vec<_>>::new();
         for waiting in payloads {
+            let before = waiting.links.values().filter_map(|link| link.after);
+            awaited.entry(waiting.payload.digest).or_default().extend(before);
             for (&gateway, link) in
                 waiting.links.iter().filter(|(_, link)| link.stands(start, timing))
             {
@@ -74,7 +85,7 @@ impl Lines {
                 reached.extend(link.after.is_none().then_some((gateway, None, (0, 0, 0))));
             }
         }
-        let mut lines = Self { ranks: HashMap::new(), earlier: HashMap::new() };
+        let mut lines = Self { ranks: HashMap::new(), earlier: HashMap::new(), awaited };
         while let Some((gateway, earlier, (serial, depth, _))) = reached.pop() {
             for waiting in followers.remove(&(gateway, earlier)).unwrap_or_default() {
                 let id = waiting.payload.id();
@@ -93,10 +104,22 @@ impl Lines {
         self.ranks.get(&id).copied()
     }
 
-    /// Whether some gateway offers `waiting` with no condition.
+    /// Whether some gateway offers `waiting` with no condition, and waits for no other's.
     pub fn is_first(&self, waiting: &Waiting) -> bool {
         let id = waiting.payload.id();
-        waiting.links.keys().any(|gateway| self.earlier.get(&(*gateway, id)) == Some(&None))
+        self.unheld(waiting, |_| false)
+            .any(|gateway| self.earlier.get(&(gateway, id)) == Some(&None))
+    }
+
+    /// The gateways whose offer of `waiting` no other offer holds back, given what `is_before` it.
+    fn unheld(
+        &self,
+        waiting: &Waiting,
+        is_before: impl Fn(PutId) -> bool,
+    ) -> impl Iterator<Item = Party> {
+        let is_free = self.awaited[&waiting.payload.digest].iter().copied().all(is_before);
+        let links = waiting.links.iter().filter(move |(_, link)| is_free || !link.yields);
+        links.map(|(gateway, _)| *gateway)
     }
 
     /// Whether the blob has all that is before `waiting` in some gateway's line, in that order.
@@ -107,16 +130,14 @@ impl Lines {
         is_chosen: impl Fn(Option<Rank>) -> bool,
         in_order: &mut HashSet<(Party, PutId)>,
     ) -> bool {
-        waiting.links.keys().any(|&gateway| {
+        let is_before =
+            |earlier, id| is_chosen(self.rank(earlier)) && self.rank(earlier) < self.rank(id);
+        self.unheld(waiting, |earlier| is_before(earlier, waiting.payload.id())).any(|gateway| {
             let mut id = waiting.payload.id();
             while !in_order.contains(&(gateway, id)) {
                 id = match self.earlier.get(&(gateway, id)) {
                     Some(None) => break,
-                    Some(&Some(earlier))
-                        if is_chosen(self.rank(earlier)) && self.rank(earlier) < self.rank(id) =>
-                    {
-                        earlier
-                    }
+                    Some(&Some(earlier)) if is_before(earlier, id) => earlier,
                     _ => return false,
                 };
             }
@@ -183,6 +204,40 @@ mod tests {
         assert!((0..4).all(|at| offer(&mut queue, 0, &line[at], line[..at].last())));
         assert!(offer(&mut queue, 1, &line[2], None));
         assert_eq!(take(&mut queue), [line[0].clone(), line[2].clone()]);
+    }
+
+    fn yielding(gateway: u8) -> Offer {
+        let sender = Sender { gateway: Party::Key([gateway; 32]), client: 0 };
+        Offer { sender, start: None, standing: Standing { yields: true, ..Standing::default() } }
+    }
+
+    #[test]
+    fn an_offer_that_yields_passes_no_line() {
+        for (length, namespace) in [(10, None), (10, "red".parse().ok()), (20_000, None)] {
+            let mut queue = Queue::new(Side::MIN, Timing::DEFAULT);
+            let line = [payload(1, 20_000), payload(2, 20_000), payload(3, length)];
+            let same = Payload { namespace, ..line[2].clone() };
+            queue.offer(same.id(), Some(same), yielding(1), Instant::now()).unwrap();
+            let mut taken = Vec::new();
+            for slot in 1..8 {
+                let rest = &line[taken.len().min(3)..];
+                (0..rest.len())
+                    .for_each(|at| _ = offer(&mut queue, 0, &rest[at], rest[..at].last()));
+                let blob = queue.take(Time(0) + Timing::DEFAULT.slot() * slot, Instant::now());
+                taken.extend(blob.iter().map(|payload| payload.bytes[0]));
+            }
+            assert_eq!(taken[..3], [1, 2, 3], "{length}, {namespace:?}");
+        }
+    }
+
+    #[test]
+    fn a_hold_ends_when_the_offer_stops_yielding() {
+        let (mut queue, victim) = (Queue::new(Side::MIN, Timing::DEFAULT), payload(1, 10));
+        assert!(offer(&mut queue, 1, &victim, Some(&payload(2, 10))));
+        queue.offer(victim.id(), None, yielding(0), Instant::now()).unwrap();
+        assert_eq!(take(&mut queue), []);
+        assert!(offer(&mut queue, 0, &victim, None));
+        assert_eq!(take(&mut queue), [victim]);
     }
 
     #[test]

@@ -20,6 +20,8 @@ const ENDED_KEPT: usize = 1024;
 pub(crate) struct Book {
     pub entries: BTreeMap<PutId, Entry>,
     pub debts: BTreeMap<ClientId, Debt>,
+    /// The stamp of the latest [`Record::Setback`].
+    setback: Option<u64>,
     last_stamp: u64,
 }
 
@@ -105,9 +107,16 @@ impl Book {
                 let kept = self.debts.entry(client).or_default();
                 (kept.stamp < debt.stamp).then(|| (*kept = debt, debt.stamp).1)
             }
+            Record::Setback(stamp) => keep_later(&mut self.setback, stamp, |stamp| *stamp),
         };
         self.last_stamp = self.last_stamp.max(stamp.unwrap_or(0));
         stamp.is_some()
+    }
+
+    /// Whether the log has been set back since the put of `id` came or was last offered.
+    pub fn may_lack_window(&self, id: PutId) -> bool {
+        let Some(Entry { put, window, .. }) = self.entries.get(&id) else { return false };
+        self.setback > put.as_ref().map(|put| put.stamp).max(window.map(|window| window.stamp))
     }
 
     fn entry(&mut self, id: PutId) -> &mut Entry {
@@ -137,6 +146,7 @@ impl Book {
             entry.is_open() || entry.charge.is_some() || entry.ended_at() >= oldest.max(1)
         });
         let debts = self.debts.iter().map(|(client, debt)| Record::Debt(*client, *debt));
-        self.entries.iter().flat_map(|(id, entry)| entry.records(*id)).chain(debts).collect()
+        let entries = self.entries.iter().flat_map(|(id, entry)| entry.records(*id));
+        entries.chain(debts).chain(self.setback.map(Record::Setback)).collect()
     }
 }

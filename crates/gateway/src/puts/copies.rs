@@ -1,6 +1,5 @@
 //! Finding the copies of a durable put's payload, and confirming one.
 
-use larkspur_http::Party;
 use larkspur_rollup::bundle::Payload;
 use larkspur_rollup::commitment::{Commitment, Place};
 use larkspur_rollup::namespace::PutId;
@@ -11,10 +10,8 @@ use super::record::{Put, Record};
 use crate::gateway::Gateway;
 use crate::refusal::PutRefusal;
 use crate::retrieval::archive::ArchiveError;
-use crate::retrieval::finder::GetRefusal;
-
-/// On whose account the gateway reads a payload for itself.
-const OWN_READS: Party = Party::Client(0);
+use crate::retrieval::finder::{GetRefusal, OWN_READS};
+use crate::sight::REPEATS_WITHIN;
 
 /// Why a payload was not confirmed from a slot.
 #[derive(Clone, Copy, Debug)]
@@ -25,8 +22,14 @@ pub(crate) enum Unconfirmed {
     OutOfReach,
 }
 
-/// What a search has found: the slots that list the payload, each with its start, and its filed records.
-pub(crate) type Found = (Vec<(u64, Time)>, Vec<Record>);
+/// What a search has found.
+pub(crate) struct Found {
+    /// The slots that list the payload, each with its start.
+    pub listed: Vec<(u64, Time)>,
+    pub filed: Vec<Record>,
+    /// A slot that has to be known to lack it before it is offered, and that has no record.
+    pub gap: Option<u64>,
+}
 
 impl Gateway {
     /// Waits until the ledger shows all that it can of the copies of `put`. One that `is_recalled`
@@ -45,7 +48,23 @@ impl Gateway {
         self.sight.see_back_to(put.since).await;
         let recent = self.sight.find_copy(id, put.first_slot).await;
         let archived = copy.map(|(place, start)| (place.slot, start));
-        (archived.into_iter().chain(recent).collect(), filed.records(id).collect())
+        let (mut listed, mut gap) = (Vec::from_iter(archived.into_iter().chain(recent)), None);
+        // A retry takes the risk of all earlier offers.
+        let since = put.since.max(put.first_start + REPEATS_WITHIN);
+        if is_recalled && (self.clock)().since(since) >= REPEATS_WITHIN {
+            let (older, missing) = loop {
+                match Box::pin(self.finder.listings_since(id, since)).await {
+                    Some(found) => break found,
+                    None => sleep(self.network.timing.slot() / 4).await,
+                }
+            };
+            listed.extend(older);
+            // Snapshots of both folders look like an outage, after which the queue must go on. But
+            // where sources will fill the gap, to wait for them costs only time.
+            let is_doubted = self.log.book().may_lack_window(id) || !self.ledger.sources.is_empty();
+            gap = missing.filter(|_| is_doubted);
+        }
+        Found { listed, filed: filed.records(id).collect(), gap }
     }
 
     /// A copy of `id` that the archive has without the receipt of a put, as it does after a restore.

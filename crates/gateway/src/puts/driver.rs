@@ -288,8 +288,8 @@ impl Gateway {
         let Some(job) = jobs.by_id.get_mut(&id) else { return };
         let Some(task) = job.task.take_if(|own| own.handle.id() == task) else { return };
         match (done, &task.step) {
-            (Done::Searched((listed, filed)), _) => {
-                job.findings.is_searched = true;
+            (Done::Searched(Found { listed, filed, gap }), _) => {
+                (job.findings.is_searched, job.findings.gap) = (true, gap);
                 job.findings.listed.extend(listed);
                 filed.into_iter().for_each(|record| _ = self.log.book().apply(record));
             }

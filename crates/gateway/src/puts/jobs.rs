@@ -112,6 +112,14 @@ impl Jobs {
         self.records.insert(slot, record);
     }
 
+    /// The same for an old `record` that settles `slot`. Puts that waited for that are searched for again.
+    pub fn fill_in(&mut self, slot: u64, record: SlotRecord) {
+        self.observe(record);
+        for Job { findings, .. } in self.by_id.values_mut() {
+            findings.is_searched &= findings.gap.take_if(|gap| *gap == slot).is_none();
+        }
+    }
+
     /// The request of `id`, if a client waits for one.
     pub fn request(&self, id: PutId) -> Option<Arc<Request>> {
         self.by_id.get(&id)?.request.upgrade()

@@ -7,7 +7,7 @@
 //! | `puts/ended/XX/PUT` | the last records of a put that the ledger does not explain, such as an abandoned one |
 //!
 //! The file `log` in `data_dir` has the latest checkpoint and all later records. A start takes the
-//! union of both copies, and gives each what it lacks.
+//! union of both copies, and gives each what it lacks. If either has gone back, it logs a setback.
 //!
 //! Invariants:
 //! - A record is *committed* once both copies have it. Nothing is offered or acknowledged before.
@@ -22,7 +22,7 @@ use std::time::Duration;
 use futures_util::{StreamExt, stream};
 use larkspur_rollup::namespace::PutId;
 use larkspur_runtime::watch;
-use larkspur_wire::PublicKey;
+use larkspur_wire::{PublicKey, Time};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use tokio::sync::Notify;
 use tokio::time::sleep;
@@ -228,7 +228,15 @@ impl Log {
         let mut state = self.state.lock();
         let archive_lacks =
             copy.into_iter().filter(|own| state.book.apply(own.clone())).count() > 0;
-        if archive_lacks || (copy_lacks && notebook.has_files()) {
+        // A crash leaves `data_dir` one batch ahead at most, since that is written first.
+        let end = state.batches.end;
+        let is_set_back = copied.is_none_or(|last| last != end && last + 1 != end)
+            && state.book.entries.values().any(|entry| entry.queued_put().is_some());
+        if is_set_back {
+            let stamp = state.book.stamp(Time(0));
+            state.book.apply(Record::Setback(stamp));
+        }
+        if is_set_back || archive_lacks || (copy_lacks && notebook.has_files()) {
             state.needs_checkpoint = true;
             state.appended += 1;
         }

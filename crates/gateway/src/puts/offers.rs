@@ -47,6 +47,7 @@ impl Gateway {
             Sender::Waiting(_, client, give_up) => (*client, None, Some(*give_up)),
             Sender::Durable(put) => (self.admission.pseudonym_of(put.client), Some(put.turn), None),
         };
+        let came = if let Sender::Durable(put) = &sender { Some(put.since) } else { None };
         let prepare = async {
             logged.await?;
             let payload = match sender {
@@ -67,13 +68,17 @@ impl Gateway {
         }
         let give_up = give_up.map(|give_up| now + (give_up - Instant::now()));
         // This slot and the next are then the last that the client will wait for.
-        let is_urgent = give_up.is_some_and(|give_up| info.deadline() + 2 * slot > give_up);
+        let is_last = |give_up| info.deadline() + 2 * slot > give_up;
+        let is_urgent = give_up.is_some_and(is_last);
+        // Another gateway's line holds a durable put back for no longer than an ordinary one.
+        let yields =
+            !is_urgent && !came.is_some_and(|came| is_last(came + self.admission.patience));
         // A put that ends before this slot is decided should not use up a large payload's turn.
         let last_large = match give_up.is_some_and(|give_up| give_up < info.start + slot / 2) {
             true => info.start,
             false => self.jobs.lock().last_large.get(&client).copied().unwrap_or_default(),
         };
-        let standing = Standing { is_urgent, last_large, after, ticket };
+        let standing = Standing { is_urgent, last_large, after, ticket, yields };
         let (mut answer, pause) = (Answer::Unsent, self.network.timing.notice() / 4);
         loop {
             match self.builders.offer(&info, client, &payload, standing).await {

@@ -45,6 +45,8 @@ pub(crate) struct Chain<'a> {
 pub(crate) struct Findings {
     /// Whether the ledger has been searched for copies that were there before.
     pub is_searched: bool,
+    /// A slot that the ledger lacks, and that may have it by an offer which the log has lost.
+    pub gap: Option<u64>,
     /// The slots that list it, each with its start.
     pub listed: BTreeMap<u64, Time>,
     /// The slots from which it could not be confirmed, and which are passed over.
@@ -226,6 +228,9 @@ impl Case<'_> {
         if let Some(slot) = self.listing(chain) {
             let is_wanted = put.is_some() || self.request.is_some();
             return if is_wanted { Step::Confirm(slot) } else { Step::Close(true) };
+        }
+        if let Some(slot) = findings.gap.filter(|_| self.entry.queued_put().is_some()) {
+            return Step::Unknown(slot);
         }
         let (intent, unsettled) = (put.map(|put| &put.intent), self.unsettled(chain));
         let wait = match unsettled {

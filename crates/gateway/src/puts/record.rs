@@ -21,6 +21,9 @@ pub(crate) enum Record {
     Confirmed(PutId, Confirmed),
     Charge(PutId, Charge),
     Debt(ClientId, Debt),
+    /// The stamp of a start at which the log's two copies differed. One had gone back, and so the other
+    /// may have too. Earlier puts may then have had windows that neither copy has.
+    Setback(u64),
 }
 
 /// What has been asked of a durable put.
@@ -166,6 +169,7 @@ impl fmt::Display for Record {
             Self::Debt(ClientId(client), Debt { stamp, time, bytes }) => {
                 write!(out, "debt {client} {stamp} {} {bytes}", time.0)
             }
+            Self::Setback(stamp) => write!(out, "setback {stamp}"),
         }
     }
 }
@@ -200,6 +204,9 @@ impl Record {
     pub fn parse(text: &str) -> Option<Self> {
         let words = &mut Words::new(text);
         let kind = words.word()?;
+        if kind == "setback" {
+            return words.parse().map(Self::Setback);
+        }
         if kind == "debt" {
             let (client, stamp) = (ClientId(words.parse()?), words.parse()?);
             let debt = Debt { stamp, time: Time(words.parse()?), bytes: words.parse()? };
@@ -266,6 +273,7 @@ mod tests {
             format!("confirmed {digest} 9 8 7 {key} 48 148"),
             format!("charge {digest} 9 8 7 100 8192 false"),
             "debt 9 8 7 6".into(),
+            "setback 9".into(),
         ]
     }
 

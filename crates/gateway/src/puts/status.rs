@@ -243,6 +243,7 @@ impl Gateway {
         ));
         (job.step, job.task) = Default::default();
         let findings = &mut job.findings;
+        findings.gap = None;
         (findings.is_out_of_reach, findings.trouble, findings.uploads_to, findings.offered) =
             Default::default();
         self.has_news.notify_one();

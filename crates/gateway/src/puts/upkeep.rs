@@ -5,18 +5,24 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
+use larkspur_chain_view::progress::Progress;
+use larkspur_rollup::bundle::Payload;
 use larkspur_rollup::commitment::Commitment;
 use larkspur_rollup::namespace::PutId;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::log::RETRY_AFTER;
 use super::record::{Intent, Spot};
+use crate::admission::Client;
 use crate::gateway::{Gateway, Stage};
+use crate::retrieval::finder::OWN_READS;
 
 /// How often both copies of each spool are read back.
 const CHECK_SPOOLS_EVERY: Duration = Duration::from_mins(5);
 /// After how long in its line a put is reported in the log. The alert has the same time.
 const STUCK_AFTER: Duration = Duration::from_mins(15);
+/// How many slots a challenge may take, besides the wait for a decision.
+const CHALLENGE_SLOTS: u32 = 2;
 /// How many spools are repaired or emptied at once.
 const SPOOLS_AT_ONCE: usize = 4;
 
@@ -64,8 +70,22 @@ impl Gateway {
             drive,
             self.ledger.notebook.clone().keep_saving(),
             self.sight.probe_reads(),
+            self.ledger.challenges.clone().serve(|| Box::pin(self.challenge())),
             watch,
         );
+    }
+
+    /// Puts a nonce, and gives the slot that has it. That slot was undecided when this was called.
+    async fn challenge(&self) -> Option<Progress> {
+        let client = Client { party: OWN_READS, name: String::new(), quota: None };
+        let (nonce, began) = (Payload::new(self.ledger.archive.nonce().into()), Instant::now());
+        let give_up = began + CHALLENGE_SLOTS * self.pace() + self.finality();
+        let place = timeout_at(give_up, self.request(&client, &nonce, 0, give_up)).await;
+        let slot = place.ok()?.ok()?.slot;
+        // A blob that is accepted was made by its slot's deadline, and this one after the nonce.
+        let info = self.state.read(|snapshot| snapshot.schedule.slots.get(&slot).cloned());
+        info.inspect(|info| self.ledger.refute_pace(info.deadline() + began.elapsed()));
+        Some(Progress { begun: slot, decided: None })
     }
 
     /// Reads the records that windows need and the ledger has passed. Sources may fill in a missing one at any time.
@@ -75,7 +95,7 @@ impl Gateway {
             let wanted = self.jobs.lock().wanted.clone();
             for slot in wanted {
                 match self.keeper.record_of(slot).await {
-                    Ok(Some(record)) => self.jobs.lock().observe(record),
+                    Ok(Some(record)) => self.jobs.lock().fill_in(slot, record),
                     Ok(None) if self.ledger.check_identity().await.is_ok() => {
                         _ = self.jobs.lock().missing.insert(slot)
                     }

@@ -114,6 +114,8 @@ pub struct Archive {
     /// The slots in which a put has got its lost receipt back, until settlement has filed them.
     returned_puts: Mutex<BTreeSet<u64>>,
     next_draw: AtomicU64,
+    /// The key that makes nonces of draws, which anybody can guess.
+    nonce_key: [u8; 32],
     /// Why the store has last failed that test.
     refusal: Mutex<Option<String>>,
     probes: AtomicUsize,
@@ -143,6 +145,7 @@ impl Archive {
             damaged: Mutex::default(),
             returned_puts: Mutex::default(),
             next_draw: rand::random::<u64>().into(),
+            nonce_key: rand::random(),
             refusal,
             probes,
             is_probe_unreadable: false.into(),

@@ -73,6 +73,9 @@ const LEDGER_WAIT_SLOTS: u32 = 2;
 /// How many false listings are remembered, at 72 bytes each. One more has them all forgotten.
 const FALSE_LISTINGS_MAX: usize = 200_000;
 
+/// On whose account the gateway reads for itself.
+pub(crate) const OWN_READS: Party = Party::Client(0);
+
 type Result<T, E = GetRefusal> = std::result::Result<T, E>;
 
 /// A payload that has been checked against its digest, with its proof if that was asked for, and
@@ -167,10 +170,7 @@ impl Finder {
         let query =
             Query { party, digest: commitment.digest(), place, needs_proof, asked: Instant::now() };
         let is_recalled = || self.ledger.catalogue.borrow().has_earlier_disputes;
-        let begin = || {
-            let (is_paced, time_min) = (is_recalled(), self.ledger.pace.lock().time_min());
-            (is_paced, Horizon::new(&self.ledger.state, &self.clock, time_min))
-        };
+        let begin = || (is_recalled(), Horizon::new(&self.ledger, &self.clock));
         let (mut is_paced, mut horizon) = begin();
         // The search's own wait for the ledger must end first, or finality is never waited for.
         let patience = PATIENCE.max((LEDGER_WAIT_SLOTS + 1) * self.slot_gap());
@@ -236,13 +236,13 @@ impl Finder {
         }
     }
 
-    /// Waits for the ledger to reach `horizon`, and tells whether it has. It waits only if the chain
-    /// has announced that far, and for as long as the ledger grows at its usual pace.
+    /// Waits for the ledger to reach `horizon`, and tells whether it has. It waits only while that is
+    /// in sight, and for as long as the ledger grows at its usual pace.
     ///
     /// No timeout may cut this short. A repeat begins anew, so a late chain would then have no 404s.
     async fn waits_for_finality(&self, query: &Query<'_>, horizon: &mut Horizon<'_>) -> bool {
         let mut catalogue = self.ledger.catalogue.subscribe();
-        if horizon.reached(&catalogue.borrow()).is_some() || !horizon.is_announced() {
+        if horizon.reached(&catalogue.borrow()).is_some() {
             return false;
         }
         while horizon.reached(&catalogue.borrow_and_update()).is_none() {
@@ -250,7 +250,9 @@ impl Finder {
             let delay = self.ledger.state.read(|snapshot| snapshot.finality.delay());
             let give_up = (grown + LEDGER_WAIT_SLOTS * self.slot_gap() + delay)
                 .min(query.asked + FINALITY_MAX);
-            if timeout_at(give_up, horizon.news(&mut catalogue)).await.is_err() {
+            if !horizon.is_in_sight()
+                || timeout_at(give_up, horizon.news(&mut catalogue)).await.is_err()
+            {
                 return false;
             }
         }

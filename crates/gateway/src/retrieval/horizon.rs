@@ -6,12 +6,18 @@
 //! it is late, the horizon is the last slot that any host has seen decided, once each has had a slot's
 //! length to hear of that.
 //!
-//! Invariant: a horizon rests on another host's report. This host can only put it further off.
+//! A report or the [pace](super::pace) may say that this gateway is behind, though its clock and its
+//! client agree. A *challenge* settles that: the gateway puts a nonce after the get came. The slot that
+//! has it was undecided then, so it is a horizon whoever lags or lies. It takes a slot or two, which is
+//! too long to ask of every 404.
+//!
+//! Invariant: a horizon rests on another host's report, or on a challenge. This host's clocks and its
+//! client can only put it further off.
 
 use std::future::pending;
 use std::time::Duration;
 
-use larkspur_chain_view::progress::Progress;
+use larkspur_chain_view::progress::{Progress, Survey};
 use larkspur_chain_view::snapshot::client_lag_max;
 use larkspur_chain_view::state::NodeState;
 use larkspur_runtime::watch;
@@ -20,6 +26,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use super::catalogue::Catalogue;
 use super::clock::Clock;
+use super::ledger::Ledger;
 
 /// What one get has learnt of its horizon so far.
 pub(super) struct Horizon<'a> {
@@ -38,11 +45,38 @@ pub(super) struct Horizon<'a> {
     first_report: Option<Progress>,
     /// The horizon on a chain that decides late.
     last_decided: Option<u64>,
+    challenges: &'a Survey,
+    challenge: Challenge,
+}
+
+/// How far a get's challenge has got.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Challenge {
+    /// None is made: this host's own clock shows its client to be late, or the nonce was not published.
+    Hopeless,
+    /// None is needed so far.
+    Idle,
+    /// A report or the pace is well ahead of this host's client.
+    Due,
+    /// This round is being waited for.
+    Pending(u64),
+    /// This slot has the nonce.
+    Met(u64),
 }
 
 impl<'a> Horizon<'a> {
-    /// The horizon of a get that comes now, which is `time_min` or later. Nobody is asked until it is needed.
-    pub fn new(state: &'a NodeState, clock: &'a Clock, time_min: Time) -> Self {
+    /// The horizon of a get that comes now. Nobody is asked until it is needed.
+    pub fn new(ledger: &'a Ledger, clock: &'a Clock) -> Self {
+        let state = &ledger.state;
+        let (time_min, is_late) = {
+            let pace = ledger.pace.lock();
+            (pace.time_min(), pace.is_late(state.timing()))
+        };
+        let challenge = match state.read(|snapshot| snapshot.reported_progress(clock())) {
+            None => Challenge::Hopeless,
+            Some(_) if is_late => Challenge::Due,
+            Some(_) => Challenge::Idle,
+        };
         let own = state.read(|snapshot| snapshot.progress(clock()));
         Self {
             state,
@@ -54,6 +88,8 @@ impl<'a> Horizon<'a> {
             round: None,
             first_report: None,
             last_decided: None,
+            challenges: &ledger.challenges,
+            challenge,
         }
     }
 
@@ -71,23 +107,36 @@ impl<'a> Horizon<'a> {
         let head = *catalogue.recent.keys().next_back()?;
         let begun = self.begun().zip(catalogue.current_at(self.paced_time));
         let begun = begun.map(|(reported, by_own_clock)| reported.max(by_own_clock));
-        [begun, self.last_decided].into_iter().flatten().find(|slot| *slot <= head)
+        let met = if let Challenge::Met(slot) = self.challenge { Some(slot) } else { None };
+        [begun, self.last_decided, met].into_iter().flatten().find(|slot| *slot <= head)
     }
 
     /// Whether this gateway's client has announced all slots up to the horizon, so that only their
-    /// decisions are awaited.
-    pub fn is_announced(&self) -> bool {
-        self.state.read(|snapshot| {
-            self.begun()
-                .is_some_and(|begun| snapshot.schedule.slots.range(begun..).next().is_some())
-                && snapshot.schedule.next_start_min > Some(self.own_time)
-        })
+    /// decisions are awaited, or a challenge may yet give a nearer one.
+    pub fn is_in_sight(&self) -> bool {
+        !matches!(self.challenge, Challenge::Hopeless | Challenge::Idle)
+            || self.state.read(|snapshot| {
+                self.begun()
+                    .is_some_and(|begun| snapshot.schedule.slots.range(begun..).next().is_some())
+                    && snapshot.schedule.next_start_min > Some(self.own_time)
+            })
     }
 
     /// Returns when more is known of the horizon, or of the ledger.
     pub async fn news(&mut self, catalogue: &mut watch::Receiver<Catalogue>) {
+        if self.challenge == Challenge::Due {
+            self.challenge = Challenge::Pending(self.challenges.next_round());
+        }
+        let (challenge, challenges) = (self.challenge, self.challenges);
+        let outcome = async {
+            let Challenge::Pending(round) = challenge else { return pending().await };
+            challenges.outcome(round).await
+        };
         tokio::select! {
             biased;
+            met = outcome => {
+                self.challenge = met.map_or(Challenge::Hopeless, |met| Challenge::Met(met.begun));
+            }
             () = self.learn() => {}
             changed = catalogue.changed() => changed.expect("the ledger is a sender"),
         }
@@ -96,7 +145,13 @@ impl<'a> Horizon<'a> {
     /// Returns when more is known of the horizon. It loses nothing if it is cancelled.
     async fn learn(&mut self) {
         let Some(first) = self.first_report else {
-            self.first_report = Some(self.report().await);
+            let report = self.report().await;
+            let own = self.state.read(|snapshot| snapshot.progress((self.clock)()));
+            let own = own.unwrap_or_default().begun;
+            if self.challenge == Challenge::Idle && report.begun > own.saturating_add(1) {
+                self.challenge = Challenge::Due;
+            }
+            self.first_report = Some(report);
             return;
         };
         if self.last_decided.is_some() {

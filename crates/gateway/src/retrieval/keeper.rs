@@ -230,9 +230,9 @@ impl Keeper {
     pub(super) async fn run_from(self: Arc<Self>, skipped_share: f64) {
         tokio::join!(
             async {
-                self.ledger.recall_pace().await;
+                self.ledger.recall_pace(&self.clock).await;
                 self.ledger.recall_disputes().await;
-                self.ledger.note_pace().await;
+                self.ledger.note_pace(&self.clock).await;
             },
             self.follow(),
             self.ledger.watch_disputes(),

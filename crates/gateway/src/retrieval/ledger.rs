@@ -25,6 +25,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::future::{OptionFuture, try_join_all};
 use larkspur_chain_view::decisions::Contradiction;
+use larkspur_chain_view::progress::Survey;
 use larkspur_chain_view::state::NodeState;
 use larkspur_runtime::compute::compute;
 use larkspur_runtime::watch;
@@ -79,6 +80,8 @@ pub struct Ledger {
     archived_disputes: disputes::Archived,
     round: watch::Sender<backfill::Round>,
     pub(super) pace: parking_lot::Mutex<Pace>,
+    /// The rounds of [challenges](super::horizon). Each gives the slot that has its nonce, as `begun`.
+    pub(crate) challenges: Survey,
     boot: Option<Boot>,
     custodians: Arc<dyn Custodians>,
 }
@@ -103,6 +106,7 @@ impl Ledger {
             state,
             notebook: Notebook::default(),
             pace: Default::default(),
+            challenges: Survey::default(),
             boot: None,
             sources: Sources::default(),
             copies: Default::default(),

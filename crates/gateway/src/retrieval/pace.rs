@@ -1,23 +1,26 @@
-//! How far the chain must have got, going by the most punctual announcement of the last hour.
+//! How far the chain must have got, going by the most punctual announcement that this gateway has had.
 //!
 //! A client that has once been ahead of this host's clock, and has fallen back, either announced
-//! early then or lags now, together with the clock. Nothing tells the two apart, so a 404 waits as if
-//! it lagged. This reads only the steady clock, and can only put a 404 off.
+//! early then or lags now, together with the clock. So a 404 waits as if it lagged, until a
+//! [challenge](super::horizon) shows that it does not. This can only put a 404 off.
 //!
-//! That announcement is noted in `data_dir` by the machine's uptime, so it outlasts a restart, but no reboot.
+//! That announcement is noted in `data_dir`: by the machine's uptime for a restart, and by its lead
+//! over the wall clock for a reboot.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
-use larkspur_wire::Time;
+use larkspur_wire::{Time, Timing};
 use tokio::time::Instant;
 
-/// For how long an announcement counts. Without a limit, one early one would slow 404s for good.
-const REMEMBERED: Duration = Duration::from_hours(1);
+/// When an announcement was due, and when it came.
+type Arrival = (Time, Instant);
 
-/// When recent announcements were due and when they came. Each is more punctual than all later ones.
+/// What announcements have shown of the chain's time.
 #[derive(Default)]
-pub(super) struct Pace(VecDeque<(Time, Instant)>);
+pub(super) struct Pace {
+    most_punctual: Option<Arrival>,
+    latest: Option<Arrival>,
+}
 
 /// The machine's current boot, by whose uptime two runs can compare their steady clocks.
 #[derive(Clone)]
@@ -39,34 +42,60 @@ impl Boot {
     }
 }
 
+fn time_by(arrival: Option<Arrival>) -> Time {
+    arrival.map_or(Time(0), |(due, came)| due + came.elapsed())
+}
+
 impl Pace {
-    /// The note for the next run, once there has been an announcement.
-    pub fn text(&self, boot: &Boot) -> Option<String> {
-        let (due, came) = self.0.front()?;
-        Some(format!("{} {} {}", boot.id, due.0, boot.uptime_at(*came).as_micros()))
+    /// The note for the next run, once there has been an announcement. The wall clock shows `now`.
+    pub fn text(&self, boot: &Boot, now: Time) -> Option<String> {
+        let (due, came) = self.most_punctual?;
+        let (uptime, lead) = (boot.uptime_at(came).as_micros(), self.time_min().since(now));
+        Some(format!("{} {} {uptime} {}", boot.id, due.0, lead.as_secs()))
     }
 
-    /// Takes in the `text` of an earlier run, if that is of this `boot` and still counts.
-    pub fn recall(&mut self, boot: &Boot, text: &str) -> Option<()> {
-        let (due, uptime) = text.strip_prefix(&format!("{} ", boot.id))?.split_once(' ')?;
-        let (due, uptime) = (Time(due.parse().ok()?), Duration::from_micros(uptime.parse().ok()?));
-        let age = boot.uptime_at(Instant::now()).saturating_sub(uptime);
-        let came = Instant::now().checked_sub(age).filter(|_| age < REMEMBERED)?;
-        (due + age > self.time_min()).then(|| self.0.push_front((due, came)))
+    /// Takes in the `text` of an earlier run.
+    pub fn recall(&mut self, boot: &Boot, text: &str, now: Time) -> Option<()> {
+        let mut words = text.split(' ');
+        let (id, mut numbers) = (words.next()?, words.map_while(|word| word.parse().ok()));
+        let (due, uptime) = (Time(numbers.next()?), Duration::from_micros(numbers.next()?));
+        self.raise_to(match id == boot.id {
+            true => due + boot.uptime_at(Instant::now()).saturating_sub(uptime),
+            false => now + Duration::from_secs(numbers.next().filter(|lead| *lead > 0)?),
+        });
+        Some(())
     }
 
-    /// Notes that the announcement which was `due` then has come by now.
+    /// Notes that the latest announcement, which was `due` then, has come by now.
     pub fn note(&mut self, due: Time) {
-        self.0.retain(|(_, came)| came.elapsed() < REMEMBERED);
-        if self.0.back().is_none_or(|(last, _)| *last < due) {
-            self.0.retain(|(earlier, came)| *earlier + came.elapsed() > due);
-            self.0.push_back((due, Instant::now()));
+        if self.latest.is_none_or(|(last, _)| last != due) {
+            self.latest = Some((due, Instant::now()));
+            self.raise_to(due);
+        }
+    }
+
+    fn raise_to(&mut self, time: Time) {
+        if time > self.time_min() {
+            self.most_punctual = Some((time, Instant::now()));
+        }
+    }
+
+    /// Notes that the chain's time is at most `time_max`. An announcement that says otherwise was early.
+    pub fn refute(&mut self, time_max: Time) {
+        if self.time_min() > time_max {
+            tracing::info!("an announcement had come early, and no longer puts 404s off");
+            self.most_punctual = None;
         }
     }
 
     /// The least that the chain's time can be, if no announcement came before it was due.
     pub fn time_min(&self) -> Time {
-        self.0.front().map_or(Time(0), |(due, came)| *due + came.elapsed())
+        time_by(self.most_punctual)
+    }
+
+    /// Whether the latest announcement was over half a slot late by that time.
+    pub fn is_late(&self, timing: Timing) -> bool {
+        self.latest.is_some() && self.time_min().since(time_by(self.latest)) > timing.slot() / 2
     }
 }
 
@@ -74,13 +103,18 @@ impl Pace {
 mod tests {
     use super::*;
 
+    const DAY: Duration = Duration::from_hours(24);
+
     #[tokio::test(start_paused = true)]
-    async fn an_announcement_from_far_ahead_is_forgotten_though_no_later_one_passes_it() {
-        let (mut pace, far_ahead) = (Pace::default(), Time(0) + 24 * REMEMBERED);
+    async fn an_announcement_counts_until_it_is_refuted() {
+        let (mut pace, far_ahead) = (Pace::default(), Time(0) + 9 * DAY);
         pace.note(far_ahead);
-        assert_eq!(pace.time_min(), far_ahead);
-        tokio::time::sleep(REMEMBERED).await;
-        pace.note(Time(0) + REMEMBERED);
-        assert_eq!(pace.time_min(), Time(0) + REMEMBERED);
+        tokio::time::sleep(DAY).await;
+        pace.refute(far_ahead + DAY);
+        assert_eq!(pace.time_min(), far_ahead + DAY);
+        pace.refute(Time(0) + DAY);
+        pace.note(far_ahead);
+        pace.note(Time(0) + DAY);
+        assert_eq!(pace.time_min(), Time(0) + DAY);
     }
 }

@@ -53,12 +53,16 @@ pub struct Truth {
     pub refuses_all: bool,
     /// Since when the builder has refused connections.
     pub builder_down_since: Option<Instant>,
+    /// The gateway that cannot reach the builder.
+    pub cut_off: Option<u8>,
     /// How long an offer takes on its way to the builder.
     pub offer_delay: Duration,
     /// Whether consensus clients say how far the chain had decided.
     pub tells_finality: bool,
     /// How many accepted blobs hold each payload.
     pub published: BTreeMap<Digest, usize>,
+    /// How many gateways have been started.
+    starts: u64,
     queue: Queue,
     /// The number of the next slot's builder.
     builder: u8,
@@ -91,10 +95,12 @@ impl Chain {
             full_read: Duration::ZERO,
             refuses_all: false,
             builder_down_since: None,
+            cut_off: None,
             offer_delay: Duration::from_millis(20),
             tells_finality: false,
             published,
             queue,
+            starts: 0,
             builder: 0,
             announced_builder: 0,
         };
@@ -107,6 +113,12 @@ impl Chain {
 
     pub fn truth(&self) -> MutexGuard<'_, Truth> {
         self.truth.lock().unwrap()
+    }
+
+    /// A number of its own for a gateway that starts.
+    pub fn count_start(&self) -> u64 {
+        let starts = &mut self.truth().starts;
+        std::mem::replace(starts, *starts + 1)
     }
 
     /// Announces the next slot, after skipping so many numbers.
@@ -224,6 +236,26 @@ impl Custodians for Chain {
     }
 }
 
+/// The way to the builder of the gateway whose key repeats this byte.
+pub struct Port(pub Arc<Chain>, pub u8);
+
+#[async_trait]
+impl Builders for Port {
+    async fn offer(
+        &self,
+        info: &SlotInfo,
+        client: u64,
+        payload: &Payload,
+        said: Standing,
+    ) -> Answer {
+        self.0.offer_from(self.1, info, client, payload, said).await
+    }
+
+    fn are_out_of_reach(&self) -> bool {
+        self.0.are_out_of_reach()
+    }
+}
+
 #[async_trait]
 impl Builders for Chain {
     async fn offer(
@@ -233,16 +265,33 @@ impl Builders for Chain {
         payload: &Payload,
         said: Standing,
     ) -> Answer {
+        self.offer_from(0, info, client, payload, said).await
+    }
+
+    fn are_out_of_reach(&self) -> bool {
+        self.truth().builder_down_since.is_some_and(|since| since.elapsed() >= SLOT)
+    }
+}
+
+impl Chain {
+    async fn offer_from(
+        &self,
+        gateway: u8,
+        info: &SlotInfo,
+        client: u64,
+        payload: &Payload,
+        said: Standing,
+    ) -> Answer {
         let delay = self.truth().offer_delay;
         sleep(delay).await;
-        if self.truth().builder_down_since.is_some() {
+        if self.truth().builder_down_since.is_some() || self.truth().cut_off == Some(gateway) {
             return Answer::Unsent;
         }
         let mut offered = Instant::now();
         if self.bug == Some(Bug::OffersOutliveTheirWatch) {
             offered += Duration::from_secs(60);
         }
-        let sender = Sender { gateway: Party::Key([0; 32]), client };
+        let sender = Sender { gateway: Party::Key([gateway; 32]), client };
         let is_unnamed =
             matches!(self.bug, Some(Bug::OffersOutliveTheirWatch | Bug::LateOffersAreNew));
         let start = (!is_unnamed).then_some(info.start);
@@ -254,14 +303,11 @@ impl Builders for Chain {
                 standing: Standing {
                     after: said.after,
                     ticket: said.ticket,
+                    yields: said.yields,
                     ..Standing::default()
                 },
             },
             offered,
         )
-    }
-
-    fn are_out_of_reach(&self) -> bool {
-        self.truth().builder_down_since.is_some_and(|since| since.elapsed() >= SLOT)
     }
 }

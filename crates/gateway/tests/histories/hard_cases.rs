@@ -43,7 +43,7 @@ use rand::rngs::StdRng;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use super::chain::{Chain, NETWORK};
+use super::chain::{Chain, NETWORK, Port};
 use super::disk::{Condition, Disk, new_archive};
 use super::process::tell;
 use super::reporters::{self, Reporter};
@@ -164,10 +164,11 @@ impl World {
             .with_notebook(shelf.notebook.reopened())
             .with_sources(sources, setup.history_from);
         let uptime = Duration::from_micros(chain.now().0);
-        let ledger = ledger.with_boot(Some(Boot::new("the only boot", uptime)));
+        let ledger = ledger.with_boot(Some(Boot::new(setup.boot, uptime)));
         let namespaces = Vec::from_iter(setup.namespaces.iter().map(|name| name.parse().unwrap()));
         let wanted = Wanted::new(setup.everything, &namespaces).auditing(setup.audits);
-        let gateway = Gateway::new(NETWORK, ledger, chain, clock, wanted, setup.patience);
+        let port = Arc::new(Port(chain, setup.key));
+        let gateway = Gateway::new(NETWORK, ledger, port, clock, wanted, setup.patience);
         let (gateway, mut tasks) = (Arc::new(gateway), JoinSet::new());
         tasks.spawn(gateway.keeper.clone().run());
         tasks.spawn(gateway.clone().run_puts());
@@ -188,6 +189,10 @@ impl World {
 
 #[derive(Clone, Copy)]
 struct Setup {
+    /// By what the builder tells it from other gateways.
+    key: u8,
+    /// The ID of its machine's boot.
+    boot: &'static str,
     everything: bool,
     namespaces: &'static [&'static str],
     audits: bool,
@@ -209,6 +214,8 @@ struct Setup {
 }
 
 const USUAL: Setup = Setup {
+    key: 0,
+    boot: "first",
     everything: false,
     namespaces: &[],
     audits: true,

@@ -92,6 +92,7 @@ impl Process {
         });
         let (network, timing) = (chain.network, chain.network.timing);
         let archive = Archive::new(disk, network).with_seed(chain.now().0 << 8);
+        let archive = archive.with_nonce_key(chain.count_start());
         let ledger = Ledger::new(archive, NodeState::new(timing), chain.clone(), VOLUME_SLOTS);
         let ledger = ledger.with_notebook(host.notebook.reopened());
         let sources = host.source.into_iter().map(|source| Box::new(source) as _).collect();

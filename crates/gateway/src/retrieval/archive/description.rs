@@ -63,10 +63,21 @@ impl Archive {
         self.next_draw.fetch_add(1, Ordering::Relaxed)
     }
 
+    /// Bytes that nobody can know beforehand.
+    pub(crate) fn nonce(&self) -> Vec<u8> {
+        blake3::keyed_hash(&self.nonce_key, &self.draw().to_le_bytes()).as_bytes().into()
+    }
+
     /// Has it draw from `seed`, so that a history replays.
     #[cfg(test)]
     pub(crate) fn with_seed(self, seed: u64) -> Self {
         Self { next_draw: seed.into(), ..self }
+    }
+
+    /// Has it make nonces by `key`. Gateways that start together have one seed, and must not share nonces.
+    #[cfg(test)]
+    pub(crate) fn with_nonce_key(self, key: u64) -> Self {
+        Self { nonce_key: blake3::hash(&key.to_le_bytes()).into(), ..self }
     }
 
     /// Whether it has been found to be another archive than the one that `data_dir` knows.

@@ -5,10 +5,12 @@ use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::{BoxStream, FuturesUnordered};
+use larkspur_rollup::namespace::PutId;
+use larkspur_wire::Time;
 use tokio::sync::OnceCell;
 use tokio::time::{Instant, sleep_until};
 
-use super::{Finder, Found, GetRefusal, Query};
+use super::{Finder, Found, GetRefusal, OWN_READS, Query};
 use crate::retrieval::archive::ArchiveError;
 use crate::retrieval::index::Volume;
 
@@ -17,6 +19,48 @@ use crate::retrieval::index::Volume;
 const HEDGE_AFTER: Duration = Duration::from_secs(1);
 
 impl Finder {
+    /// The slots that list `id`, each with its start, and the last one after the time `since` that has
+    /// no record. `None` if the ledger cannot be read, or has yet to be.
+    pub(crate) async fn listings_since(
+        &self,
+        id: PutId,
+        since: Time,
+    ) -> Option<(Vec<(u64, Time)>, Option<u64>)> {
+        let (gap, mut slots, volumes) = {
+            let catalogue = self.ledger.catalogue.borrow();
+            let gap = catalogue.gaps(None, *catalogue.recent.keys().next_back()?).pop();
+            let slots = Vec::from_iter(catalogue.index.search(id.digest));
+            (gap, slots, Vec::from_iter(catalogue.index.sealed.values().rev().cloned()))
+        };
+        let is_later = async |slot: u64| {
+            let record = self.keeper.record_of(slot).await.ok()?;
+            Some(record.is_none_or(|record| record.start() > since))
+        };
+        let gap = match gap.map(|gap| *gap.end()) {
+            Some(slot) if is_later(slot + 1).await? => {
+                self.keeper.record_of(slot).await.ok()?.is_none().then_some(Some(slot))?
+            }
+            _ => None,
+        };
+        let (party, digest, asked) = (OWN_READS, id.digest, Instant::now());
+        let query = Query { party, digest, place: None, needs_proof: false, asked };
+        let revision = OnceCell::new();
+        for volume in volumes {
+            if !is_later(volume.settles.end().saturating_add(1)).await? {
+                break;
+            }
+            slots.extend(self.search_volume(volume, &revision, &query).await.ok()?);
+        }
+        let mut listed = Vec::new();
+        for slot in slots {
+            let Some(record) = self.keeper.record_of(slot).await.ok()? else {
+                return Some((listed, Some(slot)));
+            };
+            listed.extend(record.place_of(id).map(|_| (slot, record.start())));
+        }
+        Some((listed, gap))
+    }
+
     /// Gives the payload from the first of `slots` to have it. Any doubt on the way becomes the `refusal`.
     pub(super) async fn try_slots(
         &self,

@@ -184,16 +184,17 @@ async fn a_host_that_hangs_costs_a_404_only_its_timeout() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_host_that_is_far_ahead_gets_a_503_and_holds_no_get_for_long() {
+async fn a_host_that_is_far_ahead_holds_no_get_for_long_where_no_builder_is_reached() {
     const AHEAD: Reporter = Reporter { ahead: 1000, ..RIGHT };
     let world = World::new().await;
+    world.chain.truth().cut_off = Some(0);
     let running = world.start(&Shelf::new(), Setup { reporters: Some(&[AHEAD, RIGHT]), ..USUAL });
     sleep(2 * SLOT).await;
     assert_eq!(timeout(3 * SLOT, running.get(NEVER_PUT)).await, Ok(Err(GetRefusal::Behind)));
 }
 
 #[tokio::test(start_paused = true)]
-async fn early_announcements_put_a_404_off_by_their_lead_at_most_and_for_an_hour() {
+async fn early_announcements_put_a_404_off_by_their_lead_at_most_and_not_for_good() {
     let world = World::new().await;
     let running = world.start(&Shelf::new(), USUAL);
     sleep(2 * SLOT).await;
@@ -282,7 +283,6 @@ async fn a_punctual_announcement_counts_after_a_restart() {
 }
 
 #[tokio::test(start_paused = true)]
-#[ignore = "known bug open-5: BROKEN: a confirmed put is denied"]
 async fn a_gateway_that_has_lagged_with_all_hosts_for_an_hour_denies_no_put() {
     for (is_control, lagging_for) in [(true, 20 * SLOT), (false, OVER_AN_HOUR)] {
         let (world, shelf) = (World::new().await, Shelf::with_data_dir());
@@ -298,7 +298,6 @@ async fn a_gateway_that_has_lagged_with_all_hosts_for_an_hour_denies_no_put() {
 }
 
 #[tokio::test(start_paused = true)]
-#[ignore = "known bug open-5: BROKEN: one host stops every 404"]
 async fn one_host_that_is_far_ahead_stops_no_404() {
     const AHEAD: Reporter = Reporter { ahead: 1000, ..RIGHT };
     for (is_control, hosts) in [(true, &[RIGHT; 3]), (false, &[AHEAD, RIGHT, RIGHT])] {
@@ -307,6 +306,58 @@ async fn one_host_that_is_far_ahead_stops_no_404() {
         let answer = running.insist(&Commitment::Keccak(NEVER_PUT)).await;
         demand(is_control, answer == Err(GetRefusal::Unknown), "one host stops every 404");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_challenge_denies_no_confirmed_put() {
+    const AHEAD: Reporter = Reporter { ahead: 1000, ..RIGHT };
+    for late_s in [0, 3, 9, 15, 24, 60] {
+        let (late, reporters) = (late_s * SECOND, Some(&[AHEAD, BEHIND][..]));
+        for behind in [NONE, late] {
+            let setup = Setup { behind, decisions_late: late, reporters, ..USUAL };
+            assert_ne!(get_of_anothers_put(setup, NONE).await, Err(GetRefusal::Unknown));
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_host_that_is_far_ahead_stops_no_404_on_a_late_chain() {
+    const AHEAD: Reporter = Reporter { ahead: 1000, ..RIGHT };
+    let (world, reporters) = (World::new().await, Some(&[AHEAD][..]));
+    let running =
+        world.start(&Shelf::new(), Setup { decisions_late: 10 * SLOT, reporters, ..USUAL });
+    sleep(20 * SLOT).await;
+    assert_eq!(running.insist(&Commitment::Keccak(NEVER_PUT)).await, Err(GetRefusal::Unknown));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_punctual_announcement_counts_after_a_reboot() {
+    let (world, shelf) = (World::new().await, Shelf::with_data_dir());
+    let (elsewhere, setup) =
+        (world.start(&Shelf::new(), USUAL), Setup { reporters: Some(&[BEHIND]), ..PAUSED });
+    for setup in [USUAL, setup] {
+        let _earlier = world.start(&shelf, setup);
+        sleep(5 * SLOT).await;
+    }
+    let running = world.start(&shelf, Setup { boot: "second", ..setup });
+    sleep(20 * SLOT).await;
+    elsewhere.put(&batch()).await;
+    assert_eq!(running.get(batch().digest).await, Ok(batch().bytes));
+    assert_eq!(running.insist(&Commitment::Keccak(NEVER_PUT)).await, Err(GetRefusal::Unknown));
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "known bug open-5: BROKEN: a confirmed put is denied"]
+async fn a_follower_that_has_always_lagged_with_all_hosts_denies_no_put() {
+    let world = World::new().await;
+    world.chain.truth().cut_off = Some(1);
+    let elsewhere = world.start(&Shelf::new(), USUAL);
+    let running =
+        world.start(&Shelf::new(), Setup { key: 1, reporters: Some(&[BEHIND]), ..PAUSED });
+    sleep(20 * SLOT).await;
+    elsewhere.put(&batch()).await;
+    let answer = running.get(batch().digest).await;
+    demand(false, answer != Err(GetRefusal::Unknown), "a confirmed put is denied");
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,5 +1,7 @@
 //! The order and the pace of a client's durable puts.
 
+use larkspur_builder::{Offer, Sender, Standing};
+
 use super::notes::world_and_files;
 use super::*;
 use crate::PutStatus;
@@ -157,17 +159,69 @@ async fn a_copy_that_a_restart_hides_passes_no_published_put() {
     assert!(matches!(answer, Ok(PutStatus::Published(Place { slot: 0, .. }))), "{answer:?}");
 }
 
-#[tokio::test(start_paused = true)]
-#[ignore = "known bug puts-4: BROKEN: it has passed"]
-async fn a_put_of_the_same_bytes_at_another_gateway_passes_nothing() {
+/// Whether the last put of a line keeps its place, though its bytes are put at another gateway.
+/// The line's own gateway may be `cut_off` from the builder until that put is confirmed.
+async fn keeps_its_place(cut_off: bool, other: Setup) -> bool {
     let (world, shelf, _) = world_and_files().await;
-    let (running, other) = (world.start(&shelf, USUAL), world.start(&Shelf::new(), USUAL));
+    let running = world.start(&shelf, USUAL);
+    let other = world.start(&Shelf::new(), Setup { key: 1, ..other });
+    world.chain.truth().cut_off = cut_off.then_some(0);
     let line = [batches(5), vec![batch()]].concat();
     queue_all(&running, &client(0), &line).await;
     let slot = other.put(&batch()).await.slot;
+    world.chain.truth().cut_off = None;
     sleep(3 * SLOT).await;
     let Some(PutStatus::Published(earlier)) = running.status(&line[4]).await else {
         panic!("set-up: the line is published");
     };
-    demand(false, earlier.slot <= slot, "it has passed an earlier put of its line");
+    assert_in_order(&running, &line[..if earlier.slot <= slot { 6 } else { 5 }]).await;
+    earlier.slot <= slot
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_put_of_the_same_bytes_at_another_gateway_passes_nothing() {
+    assert!(keeps_its_place(false, USUAL).await);
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "known bug puts-4: BROKEN: it has passed"]
+async fn a_line_that_reaches_no_builder_is_not_passed() {
+    demand(false, keeps_its_place(true, USUAL).await, "it has passed an earlier put of its line");
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "known bug puts-4: BROKEN: it has passed"]
+async fn a_line_that_outlasts_anothers_timeout_is_not_passed() {
+    // The second blob is decided after this timeout.
+    let other = Setup { patience: 2 * SLOT, decisions_late: SLOT / 2, ..USUAL };
+    demand(false, keeps_its_place(false, other).await, "it has passed an earlier put of its line");
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_gateway_holds_back_anothers_put_past_its_timeout() {
+    for is_durable in [false, true] {
+        let (world, shelf, _) = world_and_files().await;
+        let running = world.start(&shelf, USUAL);
+        let hold = async {
+            let sender = Sender { gateway: Party::Key([1; 32]), client: 0 };
+            let standing = Standing { after: Some(NEVER_PUT), ..Standing::default() };
+            loop {
+                let offer = Offer { sender, start: None, standing };
+                world.chain.queue(&batch(), offer, tokio::time::Instant::now());
+                world.next_decision().await;
+                // A builder that is new in each slot cannot know how long the hold has lasted.
+                world.chain.restart_builder();
+            }
+        };
+        let put = async {
+            if is_durable {
+                running.queue(&batch()).await;
+                sleep(USUAL.patience).await;
+                assert_in_order(&running, &[batch()]).await;
+            }
+            running.put(&batch()).await.slot
+        };
+        let slot = tokio::select! { biased; never = hold => never, slot = put => slot };
+        assert_eq!(slot, 3);
+    }
 }

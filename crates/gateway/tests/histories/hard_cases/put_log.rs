@@ -127,10 +127,86 @@ async fn an_old_backup_publishes_nothing_again() {
     restore_both_after(43).await;
 }
 
+/// Has a line published, and over an hour later takes the archive back to when that was queued. Gives a
+/// gateway that has followed the chain, the line, and what `data_dir` had then.
+async fn restored_after_an_hour(
+    (world, shelf, files): &(World, Arc<Shelf>, Arc<Memory>),
+) -> (Running, Vec<Payload>, BTreeMap<String, Vec<u8>>) {
+    let source = world.start(&Shelf::new(), Setup { everything: true, ..USUAL });
+    let ((line, backup), snapshot) = (backed_up(world, shelf).await, files.copy());
+    let running = world.start(shelf, USUAL);
+    sleep(3 * SLOT).await;
+    assert_in_order(&running, &line).await;
+    drop(running);
+    sleep(70 * 60 * SECOND).await;
+    world.chain.restart_builder();
+    shelf.disk.lock().objects = backup;
+    (source, line, snapshot)
+}
+
+fn assert_published_once(world: &World) {
+    assert!(world.chain.truth().published.values().all(|copies| *copies == 1), "a second copy");
+}
+
 #[tokio::test(start_paused = true)]
-#[ignore = "known bug puts-55: a second copy after 70 minutes"]
 async fn a_backup_from_before_the_hour_publishes_nothing_again() {
-    restore_both_after(70).await;
+    let site @ (world, shelf, files) = &world_and_files().await;
+    let (source, line, _) = restored_after_an_hour(site).await;
+    files.roll_back(Default::default());
+    // At the second start, the two copies of the log agree.
+    for _ in 0..2 {
+        let running = world.start(shelf, USUAL);
+        sleep(40 * SLOT).await;
+        assert_published_once(world);
+        for payload in &line {
+            assert!(matches!(running.status(payload).await, Some(PutStatus::Unknown(_))));
+        }
+    }
+    let running = world.start_behind(&source, shelf, USUAL);
+    sleep(100 * SLOT).await;
+    assert_published_once(world);
+    assert_in_order(&running, &line).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn snapshots_publish_nothing_again_where_there_are_sources() {
+    let site @ (world, shelf, files) = &world_and_files().await;
+    let (source, line, snapshot) = restored_after_an_hour(site).await;
+    files.roll_back(snapshot);
+    let running = world.start_behind(&source, shelf, USUAL);
+    sleep(100 * SLOT).await;
+    assert_published_once(world);
+    assert_in_order(&running, &line).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "known bug puts-55: a second copy"]
+async fn snapshots_from_before_the_hour_publish_nothing_again() {
+    let site @ (world, shelf, files) = &world_and_files().await;
+    let (_, line, snapshot) = restored_after_an_hour(site).await;
+    files.roll_back(snapshot);
+    let running = world.start(shelf, USUAL);
+    sleep(40 * SLOT).await;
+    assert_in_order(&running, &line).await;
+    assert_published_once(world);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_retry_frees_a_line_that_a_wipe_and_a_long_stop_have_left_unknown() {
+    let (world, shelf, files) = world_and_files().await;
+    let (line, _) = backed_up(&world, &shelf).await;
+    files.roll_back(Default::default());
+    sleep(OVER_AN_HOUR).await;
+    let running = world.start(&shelf, USUAL);
+    sleep(40 * SLOT).await;
+    assert!(world.chain.truth().published.is_empty());
+    for payload in &line {
+        running.gateway.retry(&client(0), payload.id()).await.unwrap();
+    }
+    drop(running);
+    let running = world.start(&shelf, USUAL);
+    sleep(40 * SLOT).await;
+    assert_in_order(&running, &line).await;
 }
 
 async fn restore_both_after(minutes: u32) {

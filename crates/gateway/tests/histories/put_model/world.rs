@@ -138,6 +138,7 @@ impl World {
     ) -> (Arc<Gateway>, JoinSet<()>) {
         let (timing, chain) = (self.network.timing, self.chain.clone());
         let archive = Archive::new(store, self.network).with_seed(self.chain.now().0 << 8);
+        let archive = archive.with_nonce_key(chain.count_start());
         let ledger = Ledger::new(archive, NodeState::new(timing), chain.clone(), VOLUME_SLOTS);
         let (port, clock) =
             (Arc::new(OfferPort(self.clone(), number)), Arc::new(move || chain.now()));
