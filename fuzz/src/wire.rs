@@ -15,7 +15,9 @@ pub fn datagram(input: &[u8]) {
     let Ok(datagram) = Datagram::decode(Bytes::copy_from_slice(input)) else { return };
     assert_eq!(datagram.encode(), input);
     match datagram {
-        Datagram::Open(Message::Page(page)) => _ = (page.header(), page.proven()),
+        Datagram::Open(Message::Page(page)) => {
+            _ = (page.header(honest().grid.manifest().context()), page.proven())
+        }
         Datagram::FromPeer(authentic) => {
             let (sender, recipient) = (authentic.sender, authentic.sender);
             let channel = Channel { secret: [1; 32], chain: [0; 32], sender, recipient };

@@ -75,7 +75,8 @@ pub use layout::{Layout, parity_columns};
 pub use line::{Line, other_columns, rebuild_blob};
 pub use manifest::{Manifest, VerifiedCells};
 pub use pages::{
-    Pages, check_page, page_bytes, page_count, pages_needed, proven_page_bytes, verify_page,
+    Pages, check_page, page_bytes, page_count, pages_needed, pages_root, proven_page_bytes,
+    verify_page,
 };
 pub use strand::{PIECE_BYTES_MAX, SQUARE_STRANDS_MAX, STRANDS_MAX, Strand, StrandLayout};
 pub use strand_encoder::StrandEncoder;

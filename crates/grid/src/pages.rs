@@ -84,10 +84,16 @@ pub fn check_page(
     if index >= page_count(shape) {
         return Err(Error::OutOfRange);
     }
+    let root = pages_root(context, shape, index as u16, proven)?;
+    (root == commitment.pages_root).then_some(()).ok_or(Error::WrongRoot)
+}
+
+/// The root that the pages of a grid of this `shape` must have if `proven` is the one with this `index`.
+pub fn pages_root(context: &Context, shape: Shape, index: u16, proven: &[u8]) -> Result<ShortHash> {
+    let index = usize::from(index);
     expect_length(proven, proven_page_bytes(shape))?;
     let (shard, path) = proven.split_at(page_bytes(shape));
     let domain = context.bind(Domain::PAGE);
     let climb = || ShortTree::climb(shorten(domain.hash(shard)), index, path);
-    let root = memo::recall(&[b"page", domain.key(), &index.to_le_bytes(), shard, path], climb);
-    (root == commitment.pages_root).then_some(()).ok_or(Error::WrongRoot)
+    Ok(memo::recall(&[b"page", domain.key(), &index.to_le_bytes(), shard, path], climb))
 }

@@ -52,7 +52,8 @@ pub fn context(input: &Value) -> Context {
     let side = Side::new(plain(&context["side"])).expect("the side is valid");
     let (chain, randomness) = (array(&context["chain"]), array(&context["randomness"]));
     let square = Context::square(chain, plain(&context["slot"]), randomness, side);
-    Context { capacity: context.get("capacity").map_or(square.capacity, plain), ..square }
+    let capacity = context.get("capacity").map_or(square.capacity, plain);
+    Context { capacity, version: context.get("version").map_or(square.version, plain), ..square }
 }
 
 pub fn commitment(input: &Value) -> Commitment {

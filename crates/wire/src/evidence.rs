@@ -179,7 +179,9 @@ impl Check<'_> {
 
     fn lane(&mut self) -> Result<Columns, Unfounded> {
         let (used_rows, lane) = (self.input.u16()?, self.input.u16()?);
-        let layout = seeding::layout(self.context, used_rows.into()).ok_or(Malformed)?;
+        // Evidence outlives the limit on a blob's length, and is as long as the work that it causes.
+        let context = Context { capacity: usize::MAX, ..*self.context };
+        let layout = seeding::layout(&context, used_rows.into()).ok_or(Malformed)?;
         let (mut pieces, mut verified) = (Vec::new(), None);
         for _ in 0..layout.needed() {
             let (strand, proof) = (self.input.u16()?, StrandProof::decode(&mut self.input)?);

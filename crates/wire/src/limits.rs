@@ -24,8 +24,8 @@ pub const MANIFEST_LANE: u8 = u8::MAX;
 /// Strands under one signature. A node checks a signature per batch, and each piece carries a path
 /// within it.
 pub const BATCH_STRANDS: usize = 32;
-/// The most of a strand that one datagram carries. The erasure code wants a multiple of 64.
-pub const SEED_SHARD_BYTES_MAX: usize = 1408;
+/// The most indexes that one request for repair has a bit for, unless they all fit a datagram.
+pub const REPAIR_WINDOW: usize = 8192;
 
 /// The fewest validators for each column band.
 ///
@@ -89,5 +89,20 @@ pub const fn headers_bytes(address: SocketAddr) -> usize {
     if address.is_ipv6() { HEADERS_BYTES + 20 } else { HEADERS_BYTES }
 }
 
-/// The largest payload that fits a 1,500 B packet.
+/// What the envelope of a validator's datagram adds to its message.
+pub(crate) const PEER_OVERHEAD_BYTES: usize = 21;
+
+/// The largest payload that fits a 1,500 B packet, and so the longest datagram that is taken.
 pub const DATAGRAM_BYTES_MAX: usize = 1500 - HEADERS_BYTES;
+
+/// The longest datagram that is sent about a slot of this `version`. From the second on, it fits a path of
+/// 1,400 B in both IP families.
+pub const fn sent_bytes_max(version: u8) -> usize {
+    if version == FIRST_VERSION { DATAGRAM_BYTES_MAX } else { 1352 }
+}
+
+/// The most of a strand that one datagram carries in a slot of this `version`. The erasure code wants a
+/// multiple of 64.
+pub const fn seed_shard_bytes_max(version: u8) -> usize {
+    if version == FIRST_VERSION { 1408 } else { 1280 }
+}

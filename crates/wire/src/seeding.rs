@@ -16,7 +16,7 @@ use crate::cursor::Cursor;
 use crate::datagram::chunk::{Hop, Piece, StrandProof};
 use crate::datagram::message::Seed;
 use crate::identity::{Keys, Validator};
-use crate::limits::{BATCH_STRANDS, SEED_SHARD_BYTES_MAX, lane_width, strands_per_row};
+use crate::limits::{BATCH_STRANDS, lane_width, seed_shard_bytes_max, strands_per_row};
 
 /// The least share of the validators that is honest and up, for the promises to hold on any network.
 pub const HONEST_SHARE_MIN: f64 = 0.35;
@@ -66,9 +66,10 @@ impl SeedShape {
     /// most strands per byte at 1.5% loss. At twice that loss, one strand in 16 is lost.
     pub fn of(layout: &StrandLayout) -> Self {
         let bytes = StrandProof::BYTES + layout.strand_bytes();
-        let needed = bytes.div_ceil(SEED_SHARD_BYTES_MAX);
+        let shard_bytes_max = seed_shard_bytes_max(layout.version());
+        let needed = bytes.div_ceil(shard_bytes_max);
         let shard_bytes = bytes.div_ceil(needed).next_multiple_of(code::SHARD_ALIGN_BYTES);
-        debug_assert!(shard_bytes <= SEED_SHARD_BYTES_MAX && needed * shard_bytes >= bytes);
+        debug_assert!(shard_bytes <= shard_bytes_max && needed * shard_bytes >= bytes);
         Self { needed, count: needed + (needed + 9) / 16, shard_bytes }
     }
 

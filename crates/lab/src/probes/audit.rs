@@ -190,7 +190,7 @@ impl Audit {
     }
 
     fn take_page(&mut self, page: Page) -> bool {
-        let commitment = page.header().commitment;
+        let commitment = page.header(&self.context).commitment;
         if page.slot() != self.slot()
             || self.manifest.is_some()
             || self.pages.insert(page.index(), page).is_some()

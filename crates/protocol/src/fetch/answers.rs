@@ -59,7 +59,8 @@ impl Fetcher {
         if !self.lacks(Goal::Manifest, page.index()) {
             return Ok(());
         }
-        let (header, Subject { context, builder, .. }) = (page.header(), &self.subject);
+        let Subject { context, builder, .. } = &self.subject;
+        let header = page.header(context);
         work.add(Op::CheckProof, 1);
         if !verify_page(context, &header.commitment, page.index(), page.proven()) {
             return Err(Dropped::Unverifiable);

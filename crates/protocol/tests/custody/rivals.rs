@@ -55,7 +55,13 @@ fn peers_with_the_same_header_are_not_asked() {
 fn colluders_that_name_false_headers_cost_little_and_frame_nobody() {
     let (mut net, _) = with_a_header(320);
     let Message::Page(foreign) = full_blob(&net, 1, 1).page(0, Hop::ToAsker) else { panic!() };
-    let forged = Page::new(Hop::ToAsker, 0, 0, &foreign.header(), foreign.proven());
+    let forged = Page::new(
+        Hop::ToAsker,
+        0,
+        0,
+        &foreign.header(&net.population.context(0)),
+        foreign.proven(),
+    );
     for (who, byte) in (1..320).filter(|&who| colludes(who)).flat_map(|who| [(who, 1), (who, 2)]) {
         name(&mut net, who, HeaderId([byte; 32]));
     }

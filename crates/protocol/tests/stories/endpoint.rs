@@ -309,7 +309,7 @@ fn a_stranger_causes_no_signature_check_and_a_validator_wastes_one_a_slot() {
     let population = Population::new(4);
     let fixtures = Fixtures::new(&population, 0, &blob(0));
     let Message::Page(page) = fixtures.page(0, Hop::ToMate) else { panic!("it is a page") };
-    let header = Header { signature: Signature([1; 64]), ..page.header() };
+    let header = Header { signature: Signature([1; 64]), ..page.header(&population.context(0)) };
     let forged = Message::Page(Page::new(Hop::ToMate, 0, 0, &header, page.proven()));
 
     let (now, info) = (population.chain.start_of(0), population.chain.slot(0));

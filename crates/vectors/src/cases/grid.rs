@@ -59,6 +59,10 @@ pub fn commit() -> Plan {
     plan.invalid("blob_too_long", "one byte too many", sized(16, 32_769));
     plan.valid("side 32", sized(32, 50_000));
     plan.valid("side 64, whose pages are no power of two", sized(64, 20_000));
+    let tall = |length: usize| json!({"/context/capacity": 5 << 20, "/length": length});
+    plan.valid("one byte more than a square", tall(32_769));
+    plan.valid("a height that is no power of two", tall(3 * 32_768));
+    plan.valid("columns of three segments", tall(129 * 32_768 - 5000));
     plan
 }
 

@@ -21,6 +21,10 @@ pub fn strand() -> Plan {
     plan.valid("a parity strand in a parity lane, with a parity seed", parity);
     let largest = json!({"/context/side": 1024, "/strand": 5, "/lane": 127});
     plan.valid("the largest grid, whose lanes have eight columns", largest);
+    let second = json!({"/context/side": 512, "/context/version": 2});
+    plan.valid("the shorter seeds of version 2", second);
+    let tall = json!({"/context/capacity": 100_000, "/length": 100_000, "/strand": 300});
+    plan.valid("a tall grid", tall);
     plan.valid("streamed with one sibling", json!({"/siblings": 1}));
     plan.valid("streamed with none", json!({"/siblings": 0}));
     plan.valid("more siblings than the path has", json!({"/siblings": 14}));

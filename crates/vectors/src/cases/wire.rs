@@ -1,19 +1,19 @@
 //! Cases for datagrams. Those that test the encoding itself are spelt out by hand.
 
-use larkspur_grid::{Axis, Grid, LineId, Pages};
+use larkspur_grid::{Axis, Context, Grid, LineId, Pages, Side};
 use larkspur_wire::{
     Cells, Channel, Datagram, Header, Hop, Keys, Message, Page, Question, Validator,
 };
 use serde_json::{Value, json};
 
 use super::{
-    BUILDER, CONTEXT, Slot, context_json, key_of, public_of, seed_of, spelt, with_manifest,
+    BUILDER, CONTEXT, Slot, context_json, flipped, key_of, public_of, seed_of, spelt, with_manifest,
 };
 use crate::file::Plan;
-use crate::input::hex;
+use crate::input::{hex, noise};
 
 /// One message of each kind, and the envelope other than 0 that may carry it.
-const MESSAGES: [(&str, &str, &str); 23] = [
+const MESSAGES: [(&str, &str, &str); 25] = [
     ("Hello", "00 0102030405060708 bb*8 01 00 0a000001 0201 00 00*4 0301 01 00*15 01 0401", ""),
     ("Greet", "02 09000000", ""),
     ("Seed", "05 09000000 0001 0300 0500 04 eeff", ""),
@@ -37,6 +37,8 @@ const MESSAGES: [(&str, &str, &str); 23] = [
     ("Rivals", "33 09000000 06000000 eeff", ""),
     ("Piece", "40 02 09000000 0001 0300 05 02010000 cc*64 dd*80 ee", ""),
     ("Page", "41 03 09000000 0300 dd*148 eeff", ANSWER),
+    ("ShortPage", "42 03 09000000 0300 dd*132 eeff", ANSWER),
+    ("RepairWindow", "43 09000000 02 0300 0400 0020 eeff", ""),
 ];
 const REQUEST: &str = "01 01 0102030405060708";
 const ANSWER: &str = "01 03";
@@ -99,6 +101,7 @@ pub fn datagram() -> Plan {
         ("no such reason", within(ANSWER, "10 09000000 04")),
         ("no such hop", within(ANSWER, "41 04 09000000 0300 dd*148")),
         ("part of a header", within(ANSWER, "41 03 09000000 0300 dd*147")),
+        ("part of a short header", within(ANSWER, "42 03 09000000 0300 dd*131")),
         ("a flag of 2", within(REQUEST, "0e 09000000 0b00 0600 0200 01 02")),
         ("too little padding", within(REQUEST, "0d 09000000 0100 0200 00*79")),
         ("too much padding", within(REQUEST, "0d 09000000 0100 0200 00*81")),
@@ -168,6 +171,26 @@ pub fn page() -> Plan {
     let signed = Header::sign(&key_of(BUILDER), &CONTEXT, *rival.manifest().commitment());
     let second = page(&signed, &Pages::new(rival.manifest()).page(37));
     plan.invalid("other_header", "the builder's second header", json!({"/datagram": second}));
+    let page_of = |context: Context, length| {
+        let grid = Grid::of_blob(context, noise("blob", length)).expect("it fits");
+        let header = Header::sign(&key_of(BUILDER), &context, *grid.manifest().commitment());
+        let page = Page::of(&context, Hop::ToAsker, 37, &header, &Pages::new(grid.manifest()));
+        Datagram::Open(Message::Page(page)).encode()
+    };
+    let tall = hex(page_of(CONTEXT, 70_000));
+    let set = json!({"/context/capacity": 70_000, "/header_id": null, "/datagram": tall});
+    plan.valid("a tall grid", set);
+    plan.invalid("blob_too_long", "over the capacity", json!({"/datagram": tall}));
+    let short = page_of(Context { side: Side::MAX, version: 2, ..CONTEXT }, 100);
+    let widest =
+        |datagram| json!({"/context/side": 1024, "/header_id": null, "/datagram": datagram});
+    plan.valid("a short page", widest(hex(&short)));
+    plan.invalid("header_signature", "a wrong short page", widest(flipped(&short, 500)));
+    plan.invalid(
+        "wrong_length",
+        "a short page with a short path",
+        widest(hex(&short[..short.len() - 16])),
+    );
     plan.sweeping(&["/datagram"])
 }
 
@@ -193,5 +216,14 @@ pub fn cells() -> Plan {
     plan.invalid("wrong_length", "a bare pair", set(column, 10, 2, &pair[..1024]));
     plan.invalid("wrong_length", "a pair that is called one cell", set(column, 10, 1, &pair));
     plan.invalid("wrong_root", "the place beside its own", set(column, 0, 1, &one));
+    let tall = Grid::commit(CONTEXT, &noise("blob", 65 * 32_768)).expect("it fits");
+    let in_tall = |line, first, proven: &[u8]| {
+        let mut set = set(line, first, 2, proven);
+        set["/commitment"] = hex(tall.manifest().commitment().to_bytes());
+        set["/manifest"] = hex(tall.manifest().as_bytes());
+        set
+    };
+    let last = tall.line(column).prove(1038, 2);
+    plan.valid("a pair in the second segment of a tall column", in_tall(column, 1038, &last));
     plan.sweeping(&["/datagram"])
 }

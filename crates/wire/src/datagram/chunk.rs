@@ -4,16 +4,17 @@
 //! relay sends the same message to all its mates. Each therefore keeps its whole encoding.
 
 use bytes::{BufMut, Bytes};
-use larkspur_grid::{Context, Hash, ShortHash, ShortTree};
+use larkspur_grid::{Commitment, Context, Hash, Pages, ShortHash, ShortTree, pages_root};
 
 use crate::cursor::{Cursor, Malformed};
 use crate::header::Header;
 use crate::identity::{Signature, Validator, digest};
-use crate::limits::BATCH_STRANDS;
+use crate::limits::{BATCH_STRANDS, PEER_OVERHEAD_BYTES, sent_bytes_max};
 
 /// The kind bytes of a piece and of a page, with which their stored encodings begin.
 pub(super) const PIECE: u8 = 0x40;
 pub(super) const PAGE: u8 = 0x41;
+pub(super) const SHORT_PAGE: u8 = 0x42;
 
 /// Where a piece or a page is on its way. It is a hint that nobody signs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::FromRepr)]
@@ -193,6 +194,9 @@ impl Piece {
 }
 
 /// One coded page of a manifest, with the header that vouches for it.
+///
+/// A *short* page leaves out the header's `pages_root`, which follows from the page and its path. Only the widest
+/// square needs that, to fit a datagram of the second version.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Page {
     encoded: Bytes,
@@ -203,11 +207,11 @@ pub struct Page {
 
 impl Page {
     const HEADER_OFFSET: usize = 8;
-    const PROVEN_OFFSET: usize = Self::HEADER_OFFSET + Header::BYTES;
+    const ROOT_OFFSET: usize = Self::HEADER_OFFSET + Commitment::BYTES - size_of::<ShortHash>();
 
     /// Wraps `proven`: the page, then its path.
     pub fn new(hop: Hop, slot: u64, index: u16, header: &Header, proven: &[u8]) -> Self {
-        let mut out = Vec::with_capacity(Self::PROVEN_OFFSET + proven.len());
+        let mut out = Vec::with_capacity(Self::HEADER_OFFSET + Header::BYTES + proven.len());
         out.put_slice(&[PAGE, hop as u8]);
         out.put_u32_le(slot as u32);
         out.put_u16_le(index);
@@ -216,13 +220,22 @@ impl Page {
         Self { encoded: out.into(), hop, slot, index }
     }
 
+    /// Page number `index` of the `pages` of `header`, in the form that fits a datagram in the slot of `context`.
+    pub fn of(context: &Context, hop: Hop, index: u16, header: &Header, pages: &Pages) -> Self {
+        let page = Self::new(hop, context.slot, index, header, &pages.page(index));
+        if PEER_OVERHEAD_BYTES + page.encoded.len() <= sent_bytes_max(context.version) {
+            return page;
+        }
+        let (before, from_root) = page.encoded.split_at(Self::ROOT_OFFSET);
+        let parts = [&[SHORT_PAGE], &before[1..], &from_root[size_of::<ShortHash>()..]];
+        Self { encoded: parts.concat().into(), ..page }
+    }
+
     pub(super) fn decode(encoded: Bytes) -> Result<Self, Malformed> {
         let mut input = Cursor::new(&encoded[Hop::OFFSET..]);
         let (hop, slot, index) = (Hop::decode(&mut input)?, input.slot()?, input.u16()?);
-        if encoded.len() < Self::PROVEN_OFFSET {
-            return Err(Malformed);
-        }
-        Ok(Self { encoded, hop, slot, index })
+        let page = Self { encoded, hop, slot, index };
+        (page.encoded.len() >= page.proven_offset()).then_some(page).ok_or(Malformed)
     }
 
     /// The same page, for its next hop.
@@ -245,15 +258,43 @@ impl Page {
         self.index
     }
 
-    /// The header that it claims to belong to.
-    pub fn header(&self) -> Header {
-        let bytes = self.encoded[Self::HEADER_OFFSET..].first_chunk();
-        Header::from_bytes(bytes.expect("the length was checked when the page was decoded"))
+    /// Whether its header lacks the `pages_root`.
+    pub fn is_short(&self) -> bool {
+        self.encoded[0] == SHORT_PAGE
+    }
+
+    fn proven_offset(&self) -> usize {
+        Self::HEADER_OFFSET + Header::BYTES - usize::from(self.is_short()) * size_of::<ShortHash>()
+    }
+
+    /// What it carries of its header.
+    pub fn header_bytes(&self) -> &[u8] {
+        &self.encoded[Self::HEADER_OFFSET..self.proven_offset()]
+    }
+
+    /// The header that it claims to belong to, in the slot of `context`. A short page always leads to that header's
+    /// root, so if the page is wrong, then it is the signature that fails.
+    pub fn header(&self, context: &Context) -> Header {
+        let (sent, mut bytes) = (self.header_bytes(), [0; Header::BYTES]);
+        let (commitment, signature) = sent.split_at(sent.len() - size_of::<Signature>());
+        bytes[..commitment.len()].copy_from_slice(commitment);
+        bytes[Commitment::BYTES..].copy_from_slice(signature);
+        let mut header = Header::from_bytes(&bytes);
+        if self.is_short() {
+            let root = pages_root(
+                context,
+                header.commitment.shape(context.side),
+                self.index,
+                self.proven(),
+            );
+            header.commitment.pages_root = root.unwrap_or_default();
+        }
+        header
     }
 
     /// The page, then its path.
     pub fn proven(&self) -> &[u8] {
-        &self.encoded[Self::PROVEN_OFFSET..]
+        &self.encoded[self.proven_offset()..]
     }
 
     /// The whole message.

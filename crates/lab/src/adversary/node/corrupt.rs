@@ -5,7 +5,7 @@
 //! out under the index of the real one, in the hope of being taken for it.
 
 use bytes::Bytes;
-use larkspur_grid::{Axis, CELL_BYTES, LineId, Shape, page_count};
+use larkspur_grid::{Axis, CELL_BYTES, Context, LineId, Shape, page_count};
 use larkspur_protocol::{Custody, Party};
 use larkspur_wire::{Cells, Fetch, Hop, Message, Page, Piece, Poll};
 
@@ -43,7 +43,9 @@ impl Strategy for Corrupt {
                 let pairs = pairs.take(ANSWERS_MAX.into());
                 pairs.map(|first| self.cells(attacker, slot, line, first, 2)).collect()
             }
-            Message::Repair { wanted, .. } => self.pieces(attacker, wanted.min(ANSWERS_MAX)),
+            Message::Repair { wanted, .. } | Message::RepairWindow { wanted, .. } => {
+                self.pieces(attacker, wanted.min(ANSWERS_MAX))
+            }
             Message::FetchPages { count, .. } => self.pages(attacker, count.min(ANSWERS_MAX)),
             Message::Poll(Poll { slot, nonce, .. }) => vec![Message::Yes { slot, nonce: !nonce }],
             message => {
@@ -62,7 +64,7 @@ impl Strategy for Corrupt {
                 Some(fake_piece(rng, real, real.strand(), self.piece.as_ref()))
             }
             Message::Page(real) if is_unasked_data(&message) => {
-                Some(fake_page(rng, real, real.index()))
+                Some(fake_page(rng, &attacker.current.context, real, real.index()))
             }
             Message::Done { .. } => None,
             &Message::Vouch { slot, question, header } => {
@@ -123,11 +125,12 @@ impl Corrupt {
         let Some(real) = self.page.as_ref().map(|it| it.with_hop(Hop::ToAsker)) else {
             return Vec::new();
         };
-        let shape = real.header().commitment.shape(attacker.env.network().side);
+        let context = attacker.current.context;
+        let shape = real.header(&context).commitment.shape(context.side);
         let (pages, rng) = (page_count(shape), &mut attacker.memory.rng);
         let fake = |_| {
             let index = rng.below(pages as u64) as u16;
-            fake_page(rng, &real, index)
+            fake_page(rng, &context, &real, index)
         };
         (0..count).map(fake).collect()
     }
@@ -159,8 +162,8 @@ fn fake_piece(rng: &mut SeededRng, real: &Piece, strand: u16, other: Option<&Pie
 }
 
 /// A page with a flipped bit, or one whose header would be an equivocation if it were signed.
-fn fake_page(rng: &mut SeededRng, real: &Page, index: u16) -> Message {
-    let (mut header, mut proven) = (real.header(), real.proven().to_vec());
+fn fake_page(rng: &mut SeededRng, context: &Context, real: &Page, index: u16) -> Message {
+    let (mut header, mut proven) = (real.header(context), real.proven().to_vec());
     match rng.chance(0.5) {
         true => header.commitment.lines_root[0] ^= rng.within(1..256) as u8,
         false => proven = flipped(rng, &proven),

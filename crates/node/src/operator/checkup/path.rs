@@ -8,32 +8,32 @@ use larkspur_chain_view::finding::{Check, Finding};
 use larkspur_discovery::{Direction, Passage, Service};
 use larkspur_grid::{Context, Side};
 use larkspur_wire::seeding::{self, SeedShape};
-use larkspur_wire::{Channel, StrandProof, headers_bytes};
+use larkspur_wire::{Channel, LATEST_VERSION, headers_bytes, sent_bytes_max};
 
 use super::mtu::page_datagram_bytes;
 
-/// A seed's or a piece's kind and fixed fields.
+/// A seed's kind and fixed fields.
 const SEED_FIELDS_BYTES: usize = 12;
-const PIECE_FIELDS_BYTES: usize = 11;
 
-/// The longest datagram of a slot on a grid of this `side`: a seed, or on the smallest grids a page or a piece.
-fn longest_datagram(side: Side) -> usize {
-    let context = Context::square([0; 32], 0, [0; 32], side);
+/// The datagram that a path must carry in slots of this `version`. In the first it is a seed, unless the grid is
+/// small.
+pub(super) fn longest_datagram(side: Side, version: u8) -> usize {
+    let context = Context { version, ..Context::square([0; 32], 0, [0; 32], side) };
     let layout = seeding::layout(&context, 1).expect("every grid has a row");
-    let seed = SEED_FIELDS_BYTES + SeedShape::of(&layout).shard_bytes;
-    let piece = PIECE_FIELDS_BYTES + StrandProof::BYTES + layout.proven_piece_bytes();
-    page_datagram_bytes(side).max(Channel::OVERHEAD_BYTES + seed.max(piece))
+    let seed = Channel::OVERHEAD_BYTES + SEED_FIELDS_BYTES + SeedShape::of(&layout).shard_bytes;
+    let page = page_datagram_bytes(side).min(sent_bytes_max(version));
+    seed.max(page).max(sent_bytes_max(LATEST_VERSION))
 }
 
-/// Judges [`Check::Mtu`] in each direction and IP family. One fails if the longest datagram gets through with
+/// Judges [`Check::Mtu`] in each direction and IP family. One fails if a datagram of `bytes` gets through with
 /// none of `peers`, though short ones do with so many `witnesses`, or with all.
 pub(super) async fn check_path(
     service: &Service,
     (peers, witnesses): (&[Enr], usize),
-    side: Side,
+    bytes: usize,
 ) -> Finding {
     // Counted over both families, or the only peer in one would blame its own narrow path on this machine.
-    let (bytes, witnesses) = (longest_datagram(side), witnesses.min(peers.len()));
+    let witnesses = witnesses.min(peers.len());
     let addresses = peers.iter().flat_map(|peer| service.addresses_of(peer).iter());
     let (ipv4, ipv6): (Vec<_>, Vec<_>) = addresses.partition(SocketAddr::is_ipv4);
     let ways = [&ipv4, &ipv6].map(|peers| [(peers, Direction::Up), (peers, Direction::Down)]);
@@ -130,7 +130,7 @@ mod tests {
             // On a busy machine an echo can be too late.
             let mut outcome = Outcome::Unknown;
             for _ in 0..20 {
-                outcome = check_path(&service, (peers, 2), Side::FULL).await.outcome;
+                outcome = check_path(&service, (peers, 2), 1441).await.outcome;
                 if outcome != Outcome::Unknown {
                     break;
                 }
@@ -140,7 +140,8 @@ mod tests {
     }
 
     #[test]
-    fn the_longest_datagram_of_a_full_grid_is_a_seed() {
-        assert_eq!(longest_datagram(Side::FULL), 1441);
+    fn the_longest_datagram_follows_the_version() {
+        assert_eq!([1, 2].map(|version| longest_datagram(Side::FULL, version)), [1441, 1352]);
+        assert_eq!(longest_datagram(Side::MAX, 2), 1352);
     }
 }

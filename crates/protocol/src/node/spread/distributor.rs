@@ -124,7 +124,7 @@ impl Distributor {
 
     /// Begins to distribute a page from the builder, which has verified.
     pub fn add_page(&mut self, env: &mut Env, slot: &SlotContext, page: &Page) {
-        let shape = page.header().commitment.shape(slot.context.side);
+        let shape = page.header(&slot.context).commitment.shape(slot.context.side);
         if self.pages_taken < tasks_max(env, slot, page_count(shape)) {
             self.pages_taken += 1;
             // The first pages suffice if everybody is honest. The rest can take their time only if
@@ -133,7 +133,8 @@ impl Distributor {
             let slack = match usize::from(page.index()) < seeding::burst(pages_needed(shape)) {
                 true => PAGE_SLACK,
                 false => {
-                    let used_rows = side.used_rows(page.header().commitment.length as usize);
+                    let used_rows =
+                        side.used_rows(page.header(&slot.context).commitment.length as usize);
                     PAGE_SLACK * used_rows.min(side.half()) as u32 / side.half() as u32
                 }
             };

@@ -36,7 +36,7 @@ impl PageVerifier {
         page: &Page,
     ) -> Result<bool, Dropped> {
         // Otherwise a flood of very short pages would cost a signature check each.
-        let header = page.header();
+        let header = page.header(&slot.context);
         if page.proven().len() != proven_page_bytes(header.commitment.shape(slot.context.side))
             || header.commitment.length as usize > slot.context.capacity
         {
@@ -89,7 +89,12 @@ impl PageVerifier {
     /// Whether `page`, whose header has been accepted, belongs to that header.
     pub fn verify(&self, env: &mut Env, slot: &SlotContext, page: &Page) -> bool {
         env.work.add(Op::CheckProof, 1);
-        verify_page(&slot.context, &page.header().commitment, page.index(), page.proven())
+        verify_page(
+            &slot.context,
+            &page.header(&slot.context).commitment,
+            page.index(),
+            page.proven(),
+        )
     }
 
     /// The header and the manifest, with no lines, from enough pages. It is `None` if
