@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::sync::{Arc, LazyLock};
 
-use larkspur_grid::{Column, Grid, Hash, Position, Row, extend};
+use larkspur_grid::{Column, Context, Grid, Hash, Position, Row, extend};
 use larkspur_wire::{Keys, PublicKey, Share, Signature};
 
 use crate::support::{Fixtures, Population, blob};
@@ -23,6 +23,17 @@ pub static FIXTURES: LazyLock<Vec<[Fixtures; 3]>> = LazyLock::new(|| {
 /// Slot 0's first blob.
 pub fn honest() -> &'static Fixtures {
     &FIXTURES[0][0]
+}
+
+/// A grid of three squares, whose trees are padded.
+pub fn tall() -> &'static Grid {
+    static TALL: LazyLock<Grid> = LazyLock::new(|| {
+        let context = *honest().grid.manifest().context();
+        let capacity = 3 * context.side.capacity_bytes();
+        let bytes: Vec<_> = (0..).flat_map(blob).take(capacity - 1).collect();
+        Grid::commit(Context { capacity, ..context }, &bytes).unwrap()
+    });
+    &TALL
 }
 
 pub fn population() -> Population {

@@ -2,11 +2,11 @@
 
 use bytes::Bytes;
 use larkspur_grid::{
-    Axis, Commitment, Line, LineId, Manifest, Pages, Strand, StrandEncoder, code, verify_page,
+    Axis, Commitment, Grid, Line, LineId, Manifest, Pages, Strand, StrandEncoder, code, verify_page,
 };
 use larkspur_wire::seeding::{self, SeedShape};
 
-use crate::fixture::honest;
+use crate::fixture::{honest, tall};
 use crate::support::blob;
 use crate::tape::Tape;
 
@@ -20,13 +20,16 @@ fn index(tape: &mut Tape, count: usize) -> u16 {
 
 /// Proofs of cells, and lines rebuilt from cells.
 pub fn cells(input: &[u8]) {
-    let (mut tape, grid) = (Tape(input), &honest().grid);
-    let side = grid.manifest().context().side.get();
+    [&*honest().grid, tall()].into_iter().for_each(|grid| cells_of(grid, Tape(input)));
+}
+
+fn cells_of(grid: &Grid, mut tape: Tape) {
     let axis = if tape.byte() % 2 == 0 { Axis::Row } else { Axis::Column };
-    let line = grid.line(LineId::new(axis, u16::from(tape.byte()) % side as u16));
+    let (lines, side) = (grid.manifest().shape().lines(axis), grid.manifest().shape().cells(axis));
+    let line = grid.line(LineId::new(axis, u16::from(tape.byte()) % lines as u16));
     let proven = line.prove(index(&mut tape, side), index(&mut tape, 3));
 
-    let id = LineId::new(axis, index(&mut tape, side));
+    let id = LineId::new(axis, index(&mut tape, lines));
     let (first, count, proven) =
         (index(&mut tape, side), index(&mut tape, 3), tape.damage(&proven));
     if let Ok(verified) = grid.manifest().verify(id, first, count, &proven) {
@@ -46,7 +49,10 @@ pub fn cells(input: &[u8]) {
 
 /// Pages, and the manifest, whole or from pages.
 pub fn manifest(input: &[u8]) {
-    let (mut tape, genuine) = (Tape(input), &**honest().grid.manifest());
+    [&*honest().grid, tall()].into_iter().for_each(|grid| pages_of(grid.manifest(), Tape(input)));
+}
+
+fn pages_of(genuine: &Manifest, mut tape: Tape) {
     let (context, coded) = (*genuine.context(), Pages::new(genuine));
     let mut claimed = tape.damage(&genuine.commitment().to_bytes());
     claimed.resize(Commitment::BYTES, 0);

@@ -59,6 +59,14 @@ pub fn datagrams() -> Vec<Vec<u8>> {
         Message::Piece(piece),
         fixtures.cells(LineId::new(Axis::Row, 0), 0, 2),
         Message::Seed(fixtures.strands[0].seeds().remove(0)),
+        Message::RepairWindow {
+            slot: 0,
+            lane: 0,
+            wanted: 2,
+            settled_ms: 0,
+            first: 1,
+            have: vec![5].into(),
+        },
         Message::Greet { slot: 0 },
         request.clone(),
     ];

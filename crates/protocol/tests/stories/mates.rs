@@ -290,6 +290,22 @@ fn a_mate_is_lent_only_what_it_lacks_and_a_probe_only_what_has_settled() {
 }
 
 #[test]
+fn a_mate_is_lent_nothing_outside_its_window() {
+    let mut stage = Stage::new();
+    (0..12).for_each(|strand| stage.bring(NODES, strand, Hop::ToMate));
+    stage.net.run_for(ms(400));
+    let (mate, lane, have) = (stage.mates[0], stage.band.lanes().start, vec![0b1111_0010].into());
+    stage.net.mail(mate);
+    let request =
+        Message::RepairWindow { slot: 0, lane, wanted: 32, settled_ms: 0, first: 2, have };
+    stage.net.say(mate, NODE, request);
+    stage.net.run_for(ms(50));
+    let strand = |it| if let Message::Piece(piece) = it { Some(piece.strand()) } else { None };
+    let lent: BTreeSet<_> = stage.net.mail(mate).into_iter().filter_map(strand).collect();
+    assert_eq!(lent, [2, 4, 5].into());
+}
+
+#[test]
 fn a_relay_whose_mates_race_it_waits_for_the_copy_of_an_earlier_round() {
     let relayed_after = |races: usize| {
         let mut stage = Stage::new();

@@ -143,6 +143,18 @@ fn a_blob_survives_an_altered_byte_in_each_of_three_columns() {
     assert!(survives(&folder, &all), "the blob is lost");
 }
 
+/// The place of a tall blob's columns follows from its header, so that is sought in the spare copy.
+#[test]
+fn a_tall_blob_survives_a_burst_over_its_header_and_a_lower_limit() {
+    let (all, whole) = (every_column(32, 4, 700_000), FakeFolder::default());
+    assert!(all.manifest.layout().length() > all.manifest.context().capacity);
+    assert_eq!(write(&mut open(&whole), &all, 12..28), Ok(true));
+    assert!(survives(&whole, &all));
+    for burst in [74..75, 70..12 * SECTOR] {
+        assert!(survives(&altered(&whole, burst.clone(), 0x12), &all), "{burst:?}");
+    }
+}
+
 /// A folder in which `band` has been saved as in a live slot.
 fn saved(band: &Custody) -> FakeFolder {
     let folder = FakeFolder::default();
@@ -171,7 +183,7 @@ fn a_band_that_is_the_blob_survives_a_byte_or_a_sector_anywhere() {
     // The only band, either of two, and both, as a rich validator keeps them.
     let duties = [(1, 0..16), (2, 0..8), (2, 8..16), (2, 0..16)];
     duties.into_par_iter().for_each(|(bands, kept)| {
-        for blob_bytes in [1, 30_000] {
+        for blob_bytes in [1, 30_000, 70_000] {
             let all = every_column(16, bands, blob_bytes);
             let band = Custody { lines: all.lines[kept.clone()].into(), ..all };
             let whole = saved(&band);

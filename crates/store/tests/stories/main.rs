@@ -11,6 +11,7 @@ mod piece_logs;
 mod reader;
 mod seal;
 mod sizes;
+mod tall;
 mod upkeep;
 mod verdicts;
 

@@ -100,12 +100,15 @@ pub struct World {
     seen: BTreeMap<String, u64>,
 }
 
+/// From this seed on, the chain has the latest version and tall grids.
+pub const TALL_SEEDS: u64 = 1 << 32;
+
 impl World {
     pub fn new(seed: u64) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let size = [5, 8, 24, 64, 150, 150, 400, 400][rng.random_range(0..8)];
         let network = Network {
-            blob_bytes: None,
+            blob_bytes: (seed >= TALL_SEEDS).then_some(600_000),
             timing: Timing::DEFAULT,
             chain: [1; 32],
             side: Side::new([16, 16, 16, 32, 32, 64][rng.random_range(0..6)]).unwrap(),

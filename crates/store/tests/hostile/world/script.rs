@@ -27,6 +27,9 @@ impl World {
                 let members =
                     (0..self.size).filter(|it| *it != BUILDER && *it != READER && stays(it));
                 let new = ValidatorSet::new(slot, members.map(identity)).unwrap();
+                let is_tall = self.network.blob_bytes.is_some();
+                let new =
+                    if is_tall { new.with_version(larkspur_wire::LATEST_VERSION) } else { new };
                 set = Some(Arc::new(new.with_builders([identity(BUILDER)]).unwrap()));
             }
             let (validators, randomness) = (set.clone().unwrap(), self.rng.random());
@@ -170,7 +173,7 @@ impl World {
     fn begin_read(&mut self) {
         let slot = self.latest.saturating_sub(self.rng.random_range(0..3));
         let Some(blob) = self.blob(slot) else { return };
-        let capacity = self.network.side.capacity_bytes();
+        let capacity = self.network.capacity();
         let bytes = self.pick(&[0..1, 0..capacity, 700..9000, capacity - 1..usize::MAX, 5..5]);
         let header = self.pick(&[None, Some(blob.id)]);
         let read = Read { slot: self.slots[&slot].clone(), header, bytes, patience: SLOT };
