@@ -25,6 +25,8 @@ since changed, which [Plain names](names.md) translates.
 - [The commitment's speed, beside three other libraries](commitment-speed.md)
 - [Shallow queues and policers](shallow-queues.md)
 - [Probing the path with the longest datagram](path-probes.md)
+- [The tall grid](tall-grid.md)
+- [The wide grid lost to scattered lanes](wide-grid.md)
 
 ## Reaching a verdict
 
