@@ -5,13 +5,14 @@
 
 use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use larkspur_protocol::{AddressBook, LinkRates, Setup, View};
 use larkspur_wire::{
     Addresses, Contact, DevChain, Identity, Keys, PublicKey, SecretKey, SlotBuilder, Time,
     Validator,
 };
+use rustc_hash::FxHashSet;
 
 use crate::population::{Population, Who};
 use crate::sharing::{Pooled, SharedPieces};
@@ -69,6 +70,7 @@ pub struct Participants {
     prepared: BTreeMap<Who, Arc<dyn Keys>>,
     shared_pieces: Option<Arc<SharedPieces>>,
     pooled: Arc<Pooled>,
+    colluders: OnceLock<Arc<FxHashSet<SocketAddr>>>,
 }
 
 impl std::fmt::Debug for Participants {
@@ -115,6 +117,7 @@ impl Participants {
             prepared: BTreeMap::new(),
             shared_pieces: None,
             pooled: Arc::default(),
+            colluders: OnceLock::new(),
         }
     }
 
@@ -135,6 +138,13 @@ impl Participants {
 
     pub(crate) fn pooled(&self) -> Arc<Pooled> {
         self.pooled.clone()
+    }
+
+    /// The listed addresses of the malicious nodes.
+    pub(crate) fn colluders(&self) -> Arc<FxHashSet<SocketAddr>> {
+        let nodes = (0..self.population.nodes()).filter(|&node| !self.population.is_honest(node));
+        let addresses = nodes.map(|node| self.book.contacts()[node as usize].address);
+        self.colluders.get_or_init(|| Arc::new(addresses.collect())).clone()
     }
 
     /// The contacts of all members.

@@ -6,7 +6,7 @@ mod streamed;
 use std::ops::ControlFlow;
 
 use common::parse;
-use larkspur_lab::check::{Check, Judgement, Scope, Slot, judge};
+use larkspur_lab::check::{Check, Flows, Judgement, Scope, Slot, judge};
 use larkspur_lab::population::{LabTime, Population};
 use larkspur_lab::records::{Actor, Entry, Fact, Place, Run};
 use larkspur_lab::scenario::{Overrides, Scenario};
@@ -94,6 +94,27 @@ fn a_seed_gives_the_same_run_on_any_number_of_threads() {
     let alone = run(1, 1);
     assert!(run(1, 3) == alone && run(1, 16) == alone);
     assert_ne!(run(2, 3).2.trace_hash, alone.2.trace_hash);
+}
+
+#[test]
+fn the_census_accounts_for_every_datagram() {
+    let text = "slots = 1\nmalicious = [{ share = 0.4, behaviour = 'liar' }]";
+    let outcome = simulate(small(text));
+    let summary = &outcome.judgement.summary;
+    let census = &summary.datagrams_by_kind[0];
+    let total = |part: fn(&Flows) -> u64| census.values().map(part).sum::<u64>();
+    let of_others = outcome.entries(0).into_iter().filter(|it| !matches!(it.by, Actor::Node(_)));
+    let of_others: u64 = of_others.filter_map(|it| Some(it.fact.traffic()?.packets)).sum();
+    let honest = total(|flows| flows.among_honest.whole_slot + flows.to_colluders.whole_slot);
+    assert_eq!(summary.honest_packets_by_slot, [honest + of_others]);
+    let colluding = total(|flows| flows.from_colluders.whole_slot);
+    assert_eq!(summary.packets_by_slot, [honest + of_others + colluding]);
+
+    // Liars ask for samples as honest nodes do, and serve none.
+    let Flows { among_honest, to_colluders, from_colluders } = census["cells"];
+    assert!(among_honest.by_deadline > 0 && to_colluders.by_deadline > 0);
+    assert_eq!(from_colluders.whole_slot, 0);
+    assert!(census["ask"].from_colluders.by_deadline > 0);
 }
 
 #[test]

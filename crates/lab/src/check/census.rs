@@ -1,6 +1,6 @@
-//! What honest nodes decided and what they sent, in the committee and outside it.
+//! What honest nodes decided and what they sent, in the committee and outside it, and who sent what to whom.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Serialize;
 
@@ -117,4 +117,55 @@ pub(super) fn datagrams_before_deadline(slot: &Slot) -> u64 {
     let total: u64 =
         traffic.flat_map(|it| it.before_deadline.values()).map(|it| it.datagrams).sum();
     total / slot.steady().count().max(1) as u64
+}
+
+/// The datagrams of one kind that all nodes sent in a slot.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Flows {
+    /// From honest nodes to anybody but a colluder.
+    pub among_honest: Counted,
+    /// From honest nodes to colluders' listed addresses.
+    pub to_colluders: Counted,
+    /// From colluders to anybody. Floods of junk are not counted.
+    pub from_colluders: Counted,
+}
+
+/// A number of datagrams by a slot's deadline, and in all of the slot.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Counted {
+    /// Those up to the deadline. Slot 0 also has what came before it.
+    pub by_deadline: u64,
+    /// Those and the rest.
+    pub whole_slot: u64,
+}
+
+impl Counted {
+    fn add(&mut self, [before, after]: [u64; 2]) {
+        self.by_deadline += before;
+        self.whole_slot += before + after;
+    }
+}
+
+/// The datagrams that the nodes of `slot` sent, by kind.
+pub(super) fn flows(slot: &Slot) -> BTreeMap<String, Flows> {
+    let mut all = BTreeMap::<String, Flows>::new();
+    for node in &slot.nodes {
+        for traffic in node.facts().filter_map(Fact::traffic) {
+            let parts = [&traffic.before_deadline, &traffic.after_deadline];
+            for kind in BTreeSet::from_iter(parts.into_iter().flat_map(BTreeMap::keys)) {
+                let sent = parts.map(|part| part.get(kind).map_or(0, |sent| sent.datagrams));
+                let flows = all.entry(kind.clone()).or_default();
+                if node.standing.honest {
+                    let to_colluders = traffic.to_colluders.get(kind).copied().unwrap_or_default();
+                    flows.to_colluders.add(to_colluders);
+                    flows
+                        .among_honest
+                        .add([0, 1].map(|it| sent[it].saturating_sub(to_colluders[it])));
+                } else {
+                    flows.from_colluders.add(sent);
+                }
+            }
+        }
+    }
+    all
 }

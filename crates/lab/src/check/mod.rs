@@ -22,7 +22,7 @@ mod tests;
 
 use std::path::Path;
 
-pub use census::{ByGroup, Census, Outcomes};
+pub use census::{ByGroup, Census, Counted, Flows, Outcomes};
 pub use findings::{Check, Finding, Findings};
 pub use histogram::Histogram;
 pub use hosts::{Removal, Scope};

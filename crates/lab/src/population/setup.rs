@@ -9,6 +9,7 @@ impl Population {
     pub fn setup(&self, mode: Mode, name: &str, hosts: u32) -> Setup {
         let network = self.scenario.network;
         let total_stake: u64 = self.stakes[..network.nodes].iter().sum();
+        let malicious = self.scenario.builder.iter().filter(|plan| !plan.is_honest());
         Setup {
             mode,
             scenario: name.into(),
@@ -23,6 +24,7 @@ impl Population {
             total_stake,
             timing: self.timing(),
             hosts,
+            malicious_builders: malicious.map(|plan| plan.slots.clone()).collect(),
             expect: self.scenario.expect.clone(),
         }
     }

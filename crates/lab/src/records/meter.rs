@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use larkspur_protocol::{Counters, Dropped};
 use larkspur_wire::Purpose;
+use rustc_hash::FxHashMap;
 
 use super::{Sent, Traffic};
 
@@ -11,8 +12,8 @@ use super::{Sent, Traffic};
 pub(super) struct Meter {
     up: [u64; Purpose::ALL.len()],
     packets: u64,
-    /// What was sent of each kind of message, before the deadline and after it.
-    kinds: [BTreeMap<&'static str, Sent>; 2],
+    /// What was sent of each kind of message before the deadline and after it, and how many of those went to colluders.
+    kinds: FxHashMap<&'static str, [(Sent, u64); 2]>,
     down: u64,
     drops: BTreeMap<&'static str, u64>,
     /// The machine's own running counts, as last read.
@@ -25,8 +26,14 @@ impl Meter {
         self.packets += 1;
     }
 
-    pub(super) fn sent_kind(&mut self, kind: &'static str, bytes: usize, is_late: bool) {
-        let sent = self.kinds[usize::from(is_late)].entry(kind).or_default();
+    pub(super) fn sent_kind(
+        &mut self,
+        (kind, bytes): (&'static str, usize),
+        is_late: bool,
+        is_for_colluder: bool,
+    ) {
+        let (sent, to_colluders) = &mut self.kinds.entry(kind).or_default()[usize::from(is_late)];
+        *to_colluders += u64::from(is_for_colluder);
         sent.datagrams += 1;
         sent.bytes += bytes as u64;
     }
@@ -61,13 +68,17 @@ impl Meter {
             std::mem::replace(self, Self { counters: self.counters, ..Self::default() });
         let up = Purpose::ALL.map(|purpose| (purpose.name(), up[purpose as usize]));
         let owned = |(name, amount): (&str, u64)| (amount > 0).then(|| (name.to_owned(), amount));
-        let [before_deadline, after_deadline] =
-            kinds.map(|it| it.into_iter().map(|(kind, sent)| (kind.to_owned(), sent)).collect());
+        let [before_deadline, after_deadline] = [0, 1].map(|part| {
+            let sent = kinds.iter().map(|(&kind, parts)| (kind.to_owned(), parts[part].0));
+            sent.filter(|(_, sent)| sent.datagrams > 0).collect()
+        });
+        let to_colluders = kinds.iter().map(|(&kind, parts)| (kind.into(), parts.map(|it| it.1)));
         let traffic = Traffic {
             up: up.into_iter().filter_map(owned).collect(),
             packets,
             before_deadline,
             after_deadline,
+            to_colluders: to_colluders.filter(|(_, counts)| *counts != [0, 0]).collect(),
             down,
             drops: drops.into_iter().filter_map(owned).collect(),
         };
