@@ -16,9 +16,8 @@ use crate::{Peer, odds};
 const RICHEST_MAX: usize = 16;
 /// Each of them keeps at least one band in so many, so that few subsets fit.
 const RICH_KEEP_ONE_IN: u16 = 8;
-/// The tilts that are tried: so many for each doubling, from 8 to a million.
-const TILTS_PER_OCTAVE: i32 = 4;
-const TILT_OCTAVES: std::ops::Range<i32> = 3..20;
+/// The tilts that are tried, as powers of the fourth root of two: from 8 to a million.
+const TILT_POWERS: std::ops::RangeInclusive<i32> = 12..=80;
 
 /// A set's richest validators, and the bound on the others.
 #[derive(Clone, Debug)]
@@ -36,8 +35,7 @@ impl Richest {
         let rich = stakes.holders.iter().take(RICHEST_MAX).take_while(is_rich);
         let holders =
             Vec::from_iter(rich.map(|&holder| (holder, holder.stake as f64 / stakes.total)));
-        let steps = TILT_OCTAVES.start * TILTS_PER_OCTAVE..=TILT_OCTAVES.end * TILTS_PER_OCTAVE;
-        let tilts = steps.map(|step| (f64::from(step) / f64::from(TILTS_PER_OCTAVE)).exp2());
+        let tilts = TILT_POWERS.map(|power| (f64::from(power) / 4.0).exp2());
         let moments = tilts.map(|tilt| (tilt, stakes.ln_moment(tilt, holders.len()))).collect();
         Self { holders, bands: stakes.bands.into(), moments }
     }
@@ -49,7 +47,7 @@ impl Richest {
         for (place, (holder, share)) in self.holders.iter().enumerate() {
             let own = bands_of(holder.peer);
             let joined = |&(who, bands, sum): &(u16, u128, f64)| {
-                (who | 1 << place, bands | own, sum + share)
+                (who + (1 << place), bands | own, sum + share)
             };
             let fits = |(_, bands, _): &(u16, u128, f64)| bands.count_ones() <= self.held_max();
             subsets.extend(Vec::from_iter(subsets.iter().map(joined).filter(fits)));

@@ -1,7 +1,8 @@
 //! The fewest lanes with which the honest validators pass a count: the duties of version 2.
 //!
 //! One number, the *level*, gives each validator its lanes by its share of the stake. The rule looks for the lowest
-//! level at which a count is forecast to pass. `spec/shares.md` has it exactly.
+//! level at which a count is forecast to pass. The very rich may keep more, so that few lanes lack an honest custodian.
+//! `spec/shares.md` has it exactly.
 //!
 //! No verdict's safety rests on this module. A [count](larkspur_verdict::Stakes) works out its own limits from whatever
 //! lanes the validators keep, and is free to improve, while this forecast is part of the format.
@@ -21,6 +22,9 @@ const MARGIN: f64 = 0.000_05;
 /// The most that a validator may add to the moment of Chernoff's bound, at a tilt equal to the level. The cheapest
 /// duties have about the same term for everybody.
 const TERM_MAX: f64 = 0.25;
+/// A lane has none of some validators among its custodians with a chance of at most `e^(-this * their share)`. That is one
+/// in 15 for those who are honest and up, so that few samples need their rows.
+const COVERAGE: f64 = 4.5;
 /// The inverse of the chance that one test of a count is wrong.
 const ODDS: f64 = 8e9;
 /// What a count pays, as a logarithm, for trying each subset of the richest.
@@ -73,7 +77,13 @@ pub(crate) fn fewest_lanes(bounds: Bounds, stakes: &[u64]) -> Vec<u16> {
     let sorted = Vec::from_iter(richest_first.iter().map(|&index| stakes[index]));
     let forecast = Forecast::new(bounds, &sorted);
     let by_class = forecast.classes.iter().zip(forecast.choose(bounds));
-    let by_rank = by_class.flat_map(|(class, kept)| std::iter::repeat_n(kept, class.size));
+    let covering = |(class, for_count): (&Class, u16)| {
+        let for_samples =
+            (f64::from(bounds.lanes) * (1.0 - 1.0 / exp(COVERAGE * class.each))).ceil();
+        let kept = for_count.max(for_samples as u16).min(bounds.lanes_max.unwrap_or(u16::MAX));
+        std::iter::repeat_n(kept, class.size)
+    };
+    let by_rank = by_class.flat_map(covering);
     let mut kept = vec![0; stakes.len()];
     richest_first.into_iter().zip(by_rank).for_each(|(index, lanes)| kept[index] = lanes);
     kept
@@ -111,7 +121,7 @@ impl Forecast {
         }
     }
 
-    /// The lanes of each class.
+    /// The lanes that a count needs of each class.
     fn choose(&self, Bounds { lanes_max, is_large, colluders_max, .. }: Bounds) -> Vec<u16> {
         let (quarter, half) = (self.lanes / 4, self.lanes / 2);
         let honest = f64::from(1000 - DOWN_THOUSANDTHS - colluders_max.thousandths()) / 1000.0;

@@ -91,8 +91,10 @@ fn the_honest_pass_with_45_percent_out() {
                 // A set remembers its duties on one network.
                 let set = set.clone().with_version(2);
                 let Some(limits) = set.count_limits(&network) else { continue };
-                let is_single = kept(&network, &set).iter().all(|&lanes| lanes == 1);
-                // Those who keep one lane each get no second one for the sake of slack.
+                let single = capped(set.clone(), 1).count_limits(&network);
+                let is_single = set.len() >= 16 * side.min(512)
+                    && single.is_none_or(|limits| limits.is_likely_to_pass(0.95 - colluding));
+                // A large set that passes on one lane each gets no second one for the sake of slack.
                 let share = if is_single { 0.95 - colluding } else { 0.55 };
                 assert!(limits.is_likely_to_pass(share), "{set:?} at {side}");
                 if limits.total_limit() > share && count <= 6000 {
@@ -133,6 +135,19 @@ fn a_chain_that_allows_for_more_colluders_keeps_the_duties_of_version_1() {
 }
 
 #[test]
+fn few_lanes_lack_an_honest_custodian_whoever_is_out() {
+    let whale = staked([700].into_iter().chain([3; 100]));
+    for set in [whale, staked([310, 310].into_iter().chain([1; 380])), zipf(30, 2.0), equals(12)] {
+        let (kept, stakes) = (kept(&network(0.34), &set), Vec::from_iter(set.stakes()));
+        let is_most =
+            |&count: &usize| 100 * stakes[..count].iter().sum::<u64>() >= 61 * set.total_stake();
+        let richest = &kept[..(1..).find(is_most).unwrap()];
+        let lacks: f64 = richest.iter().map(|&lanes| 1.0 - f64::from(lanes) / 128.0).product();
+        assert!(lacks < 1.0 / 15.0, "{lacks} in {set:?}");
+    }
+}
+
+#[test]
 fn a_handful_keep_the_whole_blob() {
     assert_eq!([4, 11, 12].map(|count| network(0.34).bands(&equals(count))), [1, 1, 128]);
 }
@@ -143,7 +158,7 @@ fn nobody_keeps_more_than_the_cap_or_than_a_richer_validator() {
         for set in [equals(12), equals(300), zipf(500, 1.0)] {
             let kept = kept(&network(0.34), &capped(set, cap));
             assert!(kept.is_sorted_by(|richer, poorer| richer >= poorer));
-            assert!(kept[0] <= u16::from(cap).min(64));
+            assert!(kept[0] <= cap.into());
         }
     }
 }

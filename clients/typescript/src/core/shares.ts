@@ -76,7 +76,7 @@ class Forecast {
     this.surprise = ln(8e9 / this.chanceWithin[lanes / 2 - 1]!);
   }
 
-  /** The lanes of each class. */
+  /** The lanes that a count needs of each class. */
   choose(): number[] {
     const { lanes, colludersMax, lanesMax, isLarge } = this.bounds;
     const honest = (950 - colludersMax) / 1000;
@@ -169,8 +169,11 @@ class Forecast {
 export function fewestLanes(stakes: ReadonlyMap<number, bigint>, bounds: Bounds): Map<number, number> {
   const richestFirst = [...stakes].sort(([a, one], [b, other]) => Number(other - one) || a - b);
   const classes = classesOf(richestFirst.map(([, stake]) => stake));
-  const byRank = new Forecast(bounds, classes)
-    .choose()
-    .flatMap((kept, at) => Array(classes[at]!.size).fill(kept));
+  const byRank = new Forecast(bounds, classes).choose().flatMap((forCount, at) => {
+    const forSamples = Math.ceil(bounds.lanes * (1 - 1 / exp(4.5 * classes[at]!.each)));
+    return Array(classes[at]!.size).fill(
+      Math.min(Math.max(forCount, forSamples), bounds.lanesMax ?? Infinity),
+    );
+  });
   return new Map(richestFirst.map(([number], rank) => [number, byRank[rank]]));
 }

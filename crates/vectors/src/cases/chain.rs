@@ -129,7 +129,8 @@ fn add_shares(plan: &mut Plan) {
     add("version 2: 8,000 pass by the lead", &equals(8000), unstaked());
     add("version 2: 10,000 keep one lane", &equals(10_000), unstaked());
     add("version 2: or two if the chain allows it", &equals(10_000), json!({"/lanes_max": 2}));
-    add("version 2: a rich validator keeps half", &uneven, json!({}));
+    add("version 2: a rich validator keeps much", &uneven, json!({}));
+    add("version 2: a very rich one keeps more", &json!([[1, "700"], [100, "3"]]), json!({}));
     add("version 2: a poor one keeps little", &uneven, json!({"/validator": 500}));
     add("version 2: or a quarter if that costs little", &json!([[1, "20"], [999, "1"]]), json!({}));
     add(
