@@ -37,7 +37,12 @@ fn every_mistake_is_refused_with_its_key() {
         ("\nconfirm = ", "\ncustody_s = 7200\nconfirm = ", "`custody_s`: must be at most"),
         ("custody_s = 3600", "custody_s = 60", "custody_s is 60, and must be from 3600 to 86400"),
         ("slot_ms = 12000", "slot_ms = 0", "slot_ms is 0, and must be from 2000 to 60000"),
-        ("slot_ms = 12000", "slot_ms = 4500", "deadline_ms is 4000, and must be from 1000 to 3500"),
+        ("slot_ms = 12000", "slot_ms = 4500", "notice_ms is 8000, and must be from 1000 to 4500"),
+        (
+            "deadline_ms = 4000",
+            "deadline_ms = 24001",
+            "deadline_ms is 24001, and must be from 1000 to 24000",
+        ),
         ("notice_ms = 8000", "notice_ms = 12001", "notice_ms is 12001"),
         ("validator = 7", "validator = -7", "validator"),
         ("\nkey_file = ", "\n# ", "key_file"),
