@@ -36,6 +36,7 @@ const CHOICES: &[&[&str]] = &[
     &["claims = 'true'", "claims = 'never'"],
     &["from_ms = 0", "from_ms = 300", "from_ms = 600"],
     &["bribes = 0", "bribes = 3", "bribes = 6"],
+    &["appetite = 'true'", "appetite = 'endless'", "appetite = 'sated'", "appetite = 'crawling'"],
     &["drains = false", "drains = true\ndrain_ms = 500", "drains = true\ndrain_ms = 1400"],
     &["favours = false", "favours = true\nskip_share = 0.0", "favours = true\nskip_share = 0.4"],
     &["last_word = false", "last_word = true"],

@@ -15,6 +15,7 @@ use crate::chain::slot::Network;
 use crate::cursor::Cursor;
 use crate::datagram::chunk::{Hop, Piece, StrandProof};
 use crate::datagram::message::Seed;
+use crate::datagram::straight::SlimPiece;
 use crate::identity::{Keys, Validator};
 use crate::limits::{BATCH_STRANDS, lane_width, seed_shard_bytes_max, strands_per_row};
 
@@ -117,6 +118,12 @@ impl ProvenStrand {
     pub fn piece(&self, lane: u8, hop: Hop) -> Piece {
         let (used_rows, proven) = (self.used_rows(), self.strand.proven_piece(lane.into()));
         Piece::new(hop, self.slot, used_rows, (self.index, lane), &self.proof, &proven)
+    }
+
+    /// Its piece for `lane`, for a recipient that is sent its proof with another.
+    pub fn slim_piece(&self, lane: u8) -> SlimPiece {
+        let proven = self.strand.proven_piece(lane.into()).into();
+        SlimPiece { slot: self.slot, strand: self.index, lane, proven }
     }
 
     /// Cuts the strand and its proof into seeds, parity last. Their `slack_ms` is zero, for the

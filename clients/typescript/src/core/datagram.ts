@@ -142,6 +142,9 @@ const anyMessage = union("kind", {
   Has: [30, struct({ slot, lane: u8, strands: rest })],
   Claim: [50, struct({ slot, nonce: u32, claim: rest })],
   Rivals: [51, struct({ slot, nonce: u32, claims: rest })],
+  Slim: [70, struct({ slot, strand: u16, lane: u8, proven: rest })],
+  Need: [71, struct({ slot, turn: u8, lacksPages: flag, supply: u8, piecesPerS: u32 })],
+  Room: [72, struct({ slot, turn: u8, strands: u16, gapUs: u32 })],
   Piece: [
     64,
     struct({ hop, slot, usedRows: u16, strand: u16, lane: u8, strandProof: fixed(148), proven: rest }),

@@ -39,6 +39,11 @@ impl Departures {
         Self { start, needed, pause: SEEDING_PAUSE + extra_pause, step, last_needed, first_spare }
     }
 
+    /// The same, with all that the worst case needs going at once.
+    pub fn without_pause(self) -> Self {
+        Self { pause: Duration::ZERO, step: Duration::ZERO, ..self }
+    }
+
     /// How many items go at once.
     pub fn burst(&self) -> usize {
         seeding::burst(self.needed)

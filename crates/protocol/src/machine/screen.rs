@@ -8,10 +8,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use larkspur_grid::Hash;
-use larkspur_wire::{Channel, Datagram, Keys, Message, PeerDatagram, Validator, ValidatorSet};
+use larkspur_wire::{
+    Channel, Datagram, Keys, Message, PeerDatagram, Room, Validator, ValidatorSet,
+};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::tuning::slot::SCREENED_GREETINGS_MAX;
+use crate::tuning::straight::VALIDATORS_MAX;
 
 /// The slots that a builder is seeding.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -25,7 +28,8 @@ pub struct Seeding {
 }
 
 /// Picks each validator's first authentic "done" of each slot that is being seeded out of all that
-/// arrives. If the builder has a next slot, it also picks the few datagrams that prepare for that.
+/// arrives. If the builder has a next slot, it also picks the few datagrams that prepare for that. In a
+/// small set it picks the reports of room, too.
 pub struct Screen {
     seeding: Seeding,
     latest_slot: u64,
@@ -36,6 +40,8 @@ pub struct Screen {
     keys: Arc<dyn Keys>,
     done: FxHashSet<(u64, Validator)>,
     greetings: FxHashMap<Validator, u8>,
+    /// The turn of each validator's latest report of its room, in each slot.
+    rooms: FxHashMap<(u64, Validator), u8>,
 }
 
 impl Screen {
@@ -47,8 +53,8 @@ impl Screen {
         (builder, keys): (Validator, Arc<dyn Keys>),
     ) -> Self {
         let sets = sets.into_iter().map(|set| (set.first_slot(), set)).collect();
-        let (done, greetings) = Default::default();
-        Self { seeding, latest_slot, sets, chain, builder, keys, done, greetings }
+        let (done, greetings, rooms) = Default::default();
+        Self { seeding, latest_slot, sets, chain, builder, keys, done, greetings, rooms }
     }
 
     /// Whether the builder needs this datagram.
@@ -62,6 +68,16 @@ impl Screen {
                 (first..=last).contains(&slot)
                     && self.verify(&datagram).is_some()
                     && self.done.insert((slot, sender))
+            }
+            Message::Room(Room { slot, turn, .. }) => {
+                let set = self.sets.range(..=slot).next_back();
+                let is_news = (first..=self.latest_slot).contains(&slot)
+                    && set.is_some_and(|(_, set)| set.len() <= VALIDATORS_MAX)
+                    && turn < Room::TURNS
+                    && self.rooms.get(&(slot, sender)) < Some(&turn)
+                    && self.verify(&datagram).is_some();
+                self.rooms.extend(is_news.then_some(((slot, sender), turn)));
+                is_news
             }
             Message::Greet { .. } | Message::Hello(_) | Message::Rivals { .. }
                 if has_next && self.verify(&datagram).is_some() =>

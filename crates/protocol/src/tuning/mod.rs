@@ -16,6 +16,7 @@ pub mod sampling;
 pub mod serve;
 pub mod slot;
 pub mod spread;
+pub mod straight;
 pub mod stream;
 
 use std::time::Duration;

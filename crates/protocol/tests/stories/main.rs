@@ -32,6 +32,7 @@ mod slot;
 mod slow_disk;
 mod stake_splits;
 mod stakes;
+mod straight;
 mod streaming;
 mod support;
 mod validators;

@@ -13,7 +13,7 @@ use crate::file::Plan;
 use crate::input::{hex, noise};
 
 /// One message of each kind, and the envelope other than 0 that may carry it.
-const MESSAGES: [(&str, &str, &str); 25] = [
+const MESSAGES: [(&str, &str, &str); 28] = [
     ("Hello", "00 0102030405060708 bb*8 01 00 0a000001 0201 00 00*4 0301 01 00*15 01 0401", ""),
     ("Greet", "02 09000000", ""),
     ("Seed", "05 09000000 0001 0300 0500 04 eeff", ""),
@@ -39,6 +39,9 @@ const MESSAGES: [(&str, &str, &str); 25] = [
     ("Page", "41 03 09000000 0300 dd*148 eeff", ANSWER),
     ("ShortPage", "42 03 09000000 0300 dd*132 eeff", ANSWER),
     ("RepairWindow", "43 09000000 02 0300 0400 0020 eeff", ""),
+    ("Slim", "46 09000000 0300 05 eeff", ""),
+    ("Need", "47 09000000 02 01 3d 04030000", ""),
+    ("Room", "48 09000000 02 0301 05040000", ""),
 ];
 const REQUEST: &str = "01 01 0102030405060708";
 const ANSWER: &str = "01 03";

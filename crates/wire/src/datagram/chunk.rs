@@ -1,12 +1,13 @@
 //! Pieces and pages: the two messages that nodes pass on to each other.
 //!
 //! Both carry the builder's signature and a Merkle path to it, so anybody can check them, and a
-//! relay sends the same message to all its mates. Each therefore keeps its whole encoding.
+//! relay sends the same message to all its mates. Each therefore keeps the bytes that it came in.
 
 use bytes::{BufMut, Bytes};
 use larkspur_grid::{Commitment, Context, Hash, Pages, ShortHash, ShortTree, pages_root};
 
 use crate::cursor::{Cursor, Malformed};
+use crate::datagram::straight::SlimPiece;
 use crate::header::Header;
 use crate::identity::{Signature, Validator, digest};
 use crate::limits::{BATCH_STRANDS, PEER_OVERHEAD_BYTES, sent_bytes_max};
@@ -104,7 +105,9 @@ impl StrandProof {
 /// One lane's share of one strand.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Piece {
-    encoded: Bytes,
+    /// The encoding of its [`StrandProof`].
+    proof: Bytes,
+    proven: Bytes,
     hop: Hop,
     slot: u64,
     used_rows: u16,
@@ -113,8 +116,8 @@ pub struct Piece {
 }
 
 impl Piece {
-    const PROOF_OFFSET: usize = 11;
-    const PROVEN_OFFSET: usize = Self::PROOF_OFFSET + StrandProof::BYTES;
+    /// The bytes before its proof.
+    const PREFIX_BYTES: usize = 11;
 
     /// Wraps `proven`: the piece, then its path within the strand.
     pub fn new(
@@ -125,30 +128,49 @@ impl Piece {
         proof: &StrandProof,
         proven: &[u8],
     ) -> Self {
-        let mut out = Vec::with_capacity(Self::PROVEN_OFFSET + proven.len());
-        out.put_slice(&[PIECE, hop as u8]);
-        out.put_u32_le(slot as u32);
-        out.put_u16_le(used_rows);
-        out.put_u16_le(strand);
-        out.put_u8(lane);
+        let mut out = Vec::with_capacity(StrandProof::BYTES + proven.len());
         proof.encode(&mut out);
         out.put_slice(proven);
-        Self { encoded: out.into(), hop, slot, used_rows, strand, lane }
+        let mut proven = Bytes::from(out);
+        let proof = proven.split_to(StrandProof::BYTES);
+        Self { proof, proven, hop, slot, used_rows, strand, lane }
     }
 
     pub(super) fn decode(encoded: Bytes) -> Result<Self, Malformed> {
         let mut input = Cursor::new(&encoded[Hop::OFFSET..]);
         let (hop, slot) = (Hop::decode(&mut input)?, input.slot()?);
         let (used_rows, strand, lane) = (input.u16()?, input.u16()?, input.u8()?);
-        if encoded.len() < Self::PROVEN_OFFSET {
-            return Err(Malformed);
-        }
-        Ok(Self { encoded, hop, slot, used_rows, strand, lane })
+        let (proof, proven) = input.rest().split_at_checked(StrandProof::BYTES).ok_or(Malformed)?;
+        let (proof, proven) = (encoded.slice_ref(proof), encoded.slice_ref(proven));
+        Ok(Self { proof, proven, hop, slot, used_rows, strand, lane })
+    }
+
+    /// Appends the whole message.
+    pub(super) fn encode(&self, out: &mut Vec<u8>) {
+        out.put_slice(&[PIECE, self.hop as u8]);
+        out.put_u32_le(self.slot as u32);
+        out.put_u16_le(self.used_rows);
+        out.put_u16_le(self.strand);
+        out.put_u8(self.lane);
+        out.put_slice(&self.proof);
+        out.put_slice(&self.proven);
+    }
+
+    /// The size of the whole message.
+    pub(super) fn encoded_len(&self) -> usize {
+        Self::PREFIX_BYTES + self.proof.len() + self.proven.len()
     }
 
     /// The same piece, for its next hop.
     pub fn with_hop(&self, hop: Hop) -> Self {
-        Self { encoded: hop.stamped_on(&self.encoded), hop, ..*self }
+        Self { hop, ..self.clone() }
+    }
+
+    /// The piece that `slim` stands for, which must be of this one's strand. It shares the bytes of both.
+    pub fn sibling(&self, slim: SlimPiece) -> Self {
+        debug_assert_eq!((slim.slot, slim.strand), (self.slot, self.strand));
+        let (proof, SlimPiece { lane, proven, .. }) = (self.proof.clone(), slim);
+        Self { proof, proven, hop: Hop::ToMate, lane, ..*self }
     }
 
     /// Where it is on its way.
@@ -178,18 +200,18 @@ impl Piece {
 
     /// The proof that the builder made its strand.
     pub fn proof(&self) -> StrandProof {
-        StrandProof::decode(&mut Cursor::new(&self.encoded[Self::PROOF_OFFSET..]))
+        StrandProof::decode(&mut Cursor::new(&self.proof))
             .expect("the length was checked when the piece was decoded")
     }
 
     /// The piece, then its path within the strand.
     pub fn proven(&self) -> &[u8] {
-        &self.encoded[Self::PROVEN_OFFSET..]
+        &self.proven
     }
 
-    /// The whole message.
-    pub(super) fn encoded(&self) -> &Bytes {
-        &self.encoded
+    /// At most the first `bytes` of [`Self::proven`], without a copy.
+    pub(super) fn share_proven(&self, bytes: usize) -> Bytes {
+        self.proven.slice(..bytes.min(self.proven.len()))
     }
 }
 

@@ -14,4 +14,5 @@ pub mod hello;
 pub mod mac;
 mod mac_batch;
 pub mod message;
+pub mod straight;
 pub mod stream;

@@ -128,7 +128,6 @@ impl Streamed {
     /// `piece` as an answer to the request numbered `turn`, with as much of its proof as
     /// [`Listed::siblings`] says. It shares the piece's bytes.
     pub fn new(piece: &Piece, siblings: u8, turn: u8, is_last: bool) -> Self {
-        let whole = piece.proven();
         let bytes = PIECE_BYTES_MAX + usize::from(siblings) * size_of::<ShortHash>();
         let origin = || Box::new(Origin { used_rows: piece.used_rows(), proof: piece.proof() });
         Self {
@@ -138,7 +137,7 @@ impl Streamed {
             strand: piece.strand(),
             is_last,
             origin: (siblings == Listed::WHOLE).then(origin),
-            proven: piece.encoded().slice_ref(&whole[..bytes.min(whole.len())]),
+            proven: piece.share_proven(bytes),
         }
     }
 

@@ -269,6 +269,7 @@ pub(super) fn is_request_for_data(message: &Message) -> bool {
 pub(super) fn is_unasked_data(message: &Message) -> bool {
     match message {
         Message::Piece(piece) => piece.hop() != Hop::ToAsker,
+        Message::Slim(_) => true,
         Message::Page(page) => page.hop() != Hop::ToAsker,
         _ => false,
     }

@@ -7,7 +7,7 @@
 use bytes::Bytes;
 use larkspur_grid::{Axis, CELL_BYTES, Context, LineId, Shape, page_count};
 use larkspur_protocol::{Custody, Party};
-use larkspur_wire::{Cells, Fetch, Hop, Message, Page, Piece, Poll};
+use larkspur_wire::{Cells, Fetch, Hop, Message, Page, Piece, Poll, SlimPiece};
 
 use super::attacker::{Attacker, is_unasked_data};
 use super::strategy::Strategy;
@@ -65,6 +65,10 @@ impl Strategy for Corrupt {
             }
             Message::Page(real) if is_unasked_data(&message) => {
                 Some(fake_page(rng, &attacker.current.context, real, real.index()))
+            }
+            Message::Slim(real) => {
+                let proven = flipped(rng, &real.proven).into();
+                Some(Message::Slim(SlimPiece { proven, ..real.clone() }))
             }
             Message::Done { .. } => None,
             &Message::Vouch { slot, question, header } => {

@@ -25,8 +25,9 @@ impl Favouritism {
     pub fn decide(&self, attacker: &Attacker, to: Party, message: &Message) -> Option<bool> {
         let Party::Peer(peer) = to else { return None };
         if !is_relayed(message) {
-            return (matches!(message, Message::Piece(_)) && attacker.is_honest(peer))
-                .then_some(false);
+            return (matches!(message, Message::Piece(_) | Message::Slim(_))
+                && attacker.is_honest(peer))
+            .then_some(false);
         }
         let draw = mix(self.salt ^ u64::from(peer.0)) as f64 / u64::MAX as f64;
         let is_skipped = attacker.is_member(to) || draw < attacker.memory.group.skip_share;

@@ -35,7 +35,7 @@ impl Strategy for Boycott {
 
     fn say(&mut self, attacker: &mut Attacker, to: Party, message: Message) -> Option<Message> {
         match (&message, to) {
-            (Message::Piece(_), Party::Peer(peer)) => {
+            (Message::Piece(_) | Message::Slim(_), Party::Peer(peer)) => {
                 attacker.band_of(peer).filter(|band| !self.starved.contains(band)).map(|_| message)
             }
             (Message::Done { .. }, _) => Some(message),

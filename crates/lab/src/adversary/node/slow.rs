@@ -21,7 +21,11 @@ impl Strategy for Slow {
     fn say(&mut self, attacker: &mut Attacker, to: Party, message: Message) -> Option<Message> {
         let is_data = matches!(
             message,
-            Message::Piece(_) | Message::Page(_) | Message::Cells(_) | Message::Streamed(_)
+            Message::Piece(_)
+                | Message::Slim(_)
+                | Message::Page(_)
+                | Message::Cells(_)
+                | Message::Streamed(_)
         );
         if attacker.memory.group.delays == Delays::Cells && !is_data {
             return Some(message);

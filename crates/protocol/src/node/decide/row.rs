@@ -13,16 +13,21 @@ use larkspur_grid::{Column, Line, LineId, Manifest, Position, Row};
 use larkspur_wire::{ASK_CELLS_MAX, Band, Message, Time};
 use rand::seq::SliceRandom;
 
-use super::sources::SampleSources;
+use super::sources::{SampleSources, Standing};
 use crate::endpoint::Env;
 use crate::machine::Op;
 use crate::node::context::{Addressed, SlotContext};
-use crate::tuning::sampling::ROW_PATIENCE;
+use crate::tuning::sampling::{ROW_PATIENCE, ROWS_MAX, ROWS_MAX_STRAIGHT};
 
 /// How many cells a round asks for, as a multiple of those that are lacking.
 const SPARE: f64 = 1.25;
 /// The most custodians of which nothing is known that are asked for one lane in a round.
 const STRANGERS_MAX: usize = 3;
+
+/// The most samples that a node rebuilds from their rows in `slot`.
+pub(super) fn rows_max(slot: &SlotContext) -> usize {
+    if slot.route.is_some() { ROWS_MAX_STRAIGHT } else { ROWS_MAX }
+}
 
 /// One row that is being gathered.
 pub(super) struct RowRepair {
@@ -81,23 +86,29 @@ impl RowRepair {
         env: &Env,
         slot: &SlotContext,
         sources: &mut SampleSources,
-        working: f64,
+        (working, out_at): (f64, Time),
     ) {
         if env.now() < self.round_at {
             return;
         }
-        self.round_at = env.now() + ROW_PATIENCE;
+        // Requests are held until the data is out.
+        self.round_at = env.now().max(out_at) + ROW_PATIENCE;
         self.requests.clear();
         let cells = &self.cells;
         self.lanes.retain(|&(first, _)| cells.range(first..first + ASK_CELLS_MAX).count() < 2);
         let lacking = env.network().side.half().saturating_sub(cells.len());
         let mut lanes_wanted = SPARE * lacking.div_ceil(ASK_CELLS_MAX.into()) as f64 + 2.0;
 
-        // A member keeps to the order of its lots, since only its first few custodians owe it rows.
-        let trusted = |sources: &SampleSources, (first, asked): (u16, usize)| {
-            sources.server_of(slot, column_line(first)).filter(|_| asked == 0 && !slot.in_committee)
+        // A member keeps to the order of its lots where only its first few custodians owe it rows.
+        let keeps_order = slot.in_committee && slot.route.is_none();
+        let trusted = |sources: &mut SampleSources, (first, asked): (u16, usize)| {
+            (asked == 0 && !keeps_order).then(|| sources.best_of(env, slot, column_line(first)))?
         };
-        self.lanes.sort_by_key(|&lane| trusted(sources, lane).is_none());
+        self.lanes.sort_by_cached_key(|&lane| {
+            let standing = trusted(sources, lane).map(|(_, standing)| standing);
+            // A lane with few custodians that has been asked in vain is probably dead.
+            (standing.is_none(), standing, slot.route.map(|_| lane.1))
+        });
         // The chance that each lane will not come of what this round has asked so far.
         let mut failing = vec![1.0; self.lanes.len()];
         for index in (0..failing.len()).cycle().take(STRANGERS_MAX * failing.len()) {
@@ -105,11 +116,12 @@ impl RowRepair {
             if lanes_wanted <= 0.0 || failing[index] == 0.0 {
                 continue;
             }
-            let server = trusted(sources, lane);
+            let best = trusted(sources, lane);
             let custodians = sources.of(env, slot, column_line(first));
             let stranger = custodians.get(asked % custodians.len().max(1)).copied();
-            let Some(peer) = server.or(stranger) else { continue };
-            let gain = failing[index] * if server.is_some() { 1.0 } else { working };
+            let Some(peer) = best.map(|(peer, _)| peer).or(stranger) else { continue };
+            let is_server = best.is_some_and(|(_, standing)| standing == Standing::Server);
+            let gain = failing[index] * if is_server { 1.0 } else { working };
             (failing[index], lanes_wanted) = (failing[index] - gain, lanes_wanted - gain);
             self.lanes[index].1 += 1;
             let position = Position { row: self.row, column: Column(first) };

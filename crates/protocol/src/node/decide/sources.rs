@@ -7,6 +7,15 @@ use rustc_hash::FxHashMap;
 use crate::endpoint::Env;
 use crate::node::context::SlotContext;
 
+/// How a peer has shown that it works, best first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Standing {
+    /// It has served a good cell.
+    Server,
+    /// It has brought a good piece.
+    Supplier,
+}
+
 /// The custodians that a sampler asks, and those that have served it.
 #[derive(Default)]
 pub(super) struct SampleSources {
@@ -14,6 +23,8 @@ pub(super) struct SampleSources {
     custodians: FxHashMap<Band, Vec<Validator>>,
     /// The first peer to serve a good cell of each band.
     servers: FxHashMap<Band, Validator>,
+    /// Where blobs may go straight, what each peer has shown. It keeps many bands, and that holds for all of them.
+    standings: FxHashMap<Validator, Standing>,
 }
 
 impl SampleSources {
@@ -39,10 +50,29 @@ impl SampleSources {
     /// Notes that `peer` has served a good cell of `column`.
     pub fn served(&mut self, slot: &SlotContext, column: LineId, peer: Validator) {
         self.servers.entry(Band::of_line(&slot.context, column)).or_insert(peer);
+        if slot.route.is_some() {
+            self.standings.insert(peer, Standing::Server);
+        }
     }
 
-    /// A peer that has served the band of `column`, and so is likely to again.
-    pub fn server_of(&self, slot: &SlotContext, column: LineId) -> Option<Validator> {
-        self.servers.get(&Band::of_line(&slot.context, column)).copied()
+    /// Notes that these `peers` have sent this node pieces straight.
+    pub fn supplied(&mut self, peers: &[Validator]) {
+        peers.iter().for_each(|&peer| _ = self.standings.entry(peer).or_insert(Standing::Supplier));
+    }
+
+    /// The custodian of `column` that is likeliest to serve it, if any has shown that it works.
+    pub fn best_of(
+        &mut self,
+        env: &Env,
+        slot: &SlotContext,
+        column: LineId,
+    ) -> Option<(Validator, Standing)> {
+        if slot.route.is_none() {
+            let server = self.servers.get(&Band::of_line(&slot.context, column));
+            return server.map(|&peer| (peer, Standing::Server));
+        }
+        let custodians = self.of(env, slot, column).to_vec().into_iter();
+        let known = custodians.filter_map(|peer| Some((peer, *self.standings.get(&peer)?)));
+        known.min_by_key(|&(_, standing)| standing)
     }
 }

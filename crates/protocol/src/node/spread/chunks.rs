@@ -140,7 +140,7 @@ impl ChunkStore {
     }
 
     /// Keeps a new chunk that has verified, of a lane that takes `needed` chunks to decode.
-    pub fn insert(&mut self, now: Time, chunk: &Chunk, needed: usize) {
+    pub fn insert(&mut self, now: Time, chunk: Chunk, needed: usize) {
         let (lane, index) = chunk.id();
         let held = match lane {
             MANIFEST_LANE => &mut self.pages,
@@ -153,7 +153,7 @@ impl ChunkStore {
         }
         let earlier = held.places.insert(index, held.chunks.len() as u16);
         assert!(earlier.is_none(), "the chunk is new");
-        held.chunks.push((now, chunk.clone()));
+        held.chunks.push((now, chunk));
         if lane != MANIFEST_LANE && held.chunks.len() == needed {
             self.lanes_incomplete -= 1;
             self.band_completed_at = (self.lanes_incomplete == 0).then_some(now);

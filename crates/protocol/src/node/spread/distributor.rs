@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use larkspur_grid::{Axis, page_count, pages_needed};
+use larkspur_grid::{Axis, Shape, page_count, pages_needed};
 use larkspur_wire::seeding::{self, ProvenStrand, SeedShape};
 use larkspur_wire::{
     Band, Hop, MANIFEST_LANE, Message, Network, Page, Seed, Time, Validator, lanes_sent,
@@ -122,24 +122,33 @@ impl Distributor {
         self.begin(env, slot, Payload::Strand(Box::new(strand)), slack, is_spare);
     }
 
+    /// How many strands it has had seeds of.
+    pub fn strands_taken(&self) -> usize {
+        self.arriving.len()
+    }
+
+    /// Whether it takes on a further page from the builder. If so, that is counted.
+    pub fn admits_page(&mut self, env: &Env, slot: &SlotContext, shape: Shape) -> bool {
+        let has_room = self.pages_taken < tasks_max(env, slot, page_count(shape));
+        self.pages_taken += usize::from(has_room);
+        has_room
+    }
+
     /// Begins to distribute a page from the builder, which has verified.
     pub fn add_page(&mut self, env: &mut Env, slot: &SlotContext, page: &Page) {
         let shape = page.header(&slot.context).commitment.shape(slot.context.side);
-        if self.pages_taken < tasks_max(env, slot, page_count(shape)) {
-            self.pages_taken += 1;
-            // The first pages suffice if everybody is honest. The rest can take their time only if
-            // a large blob keeps the slot waiting anyway.
-            let side = slot.context.side;
-            let slack = match usize::from(page.index()) < seeding::burst(pages_needed(shape)) {
-                true => PAGE_SLACK,
-                false => {
-                    let used_rows =
-                        side.used_rows(page.header(&slot.context).commitment.length as usize);
-                    PAGE_SLACK * used_rows.min(side.half()) as u32 / side.half() as u32
-                }
-            };
-            self.begin(env, slot, Payload::Page(page.with_hop(Hop::ToRelay)), slack, false);
-        }
+        // The first pages suffice if everybody is honest. The rest can take their time only if
+        // a large blob keeps the slot waiting anyway.
+        let side = slot.context.side;
+        let slack = match usize::from(page.index()) < seeding::burst(pages_needed(shape)) {
+            true => PAGE_SLACK,
+            false => {
+                let used_rows =
+                    side.used_rows(page.header(&slot.context).commitment.length as usize);
+                PAGE_SLACK * used_rows.min(side.half()) as u32 / side.half() as u32
+            }
+        };
+        self.begin(env, slot, Payload::Page(page.with_hop(Hop::ToRelay)), slack, false);
     }
 
     /// Makes a task for `payload`. A spare strand is one beyond those that the worst tolerated

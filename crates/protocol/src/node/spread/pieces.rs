@@ -10,7 +10,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use larkspur_grid::{ShortHash, StrandLayout};
-use larkspur_wire::{BATCH_STRANDS, Piece, Signature, StrandProof, Time, seeding};
+use larkspur_wire::{BATCH_STRANDS, Piece, Signature, SlimPiece, StrandProof, Time, seeding};
 use rustc_hash::FxHashMap;
 
 use super::chunks::LaneChunks;
@@ -26,6 +26,8 @@ pub(super) struct PieceVerifier {
     layout: Option<StrandLayout>,
     /// The root and the signature of each batch that has verified.
     batches: FxHashMap<u16, (ShortHash, Signature)>,
+    /// The root of each strand that has verified and a piece with its proof, if slim pieces may follow.
+    strands: FxHashMap<u16, (ShortHash, Piece)>,
 }
 
 impl PieceVerifier {
@@ -44,17 +46,35 @@ impl PieceVerifier {
         let strand_root = layout.strand_root(strand, piece.lane().into(), piece.proven())?;
         let (batch, root) = (strand / BATCH_STRANDS as u16, proof.batch_root(strand, &strand_root));
         // The signature must match too: our mates may need this copy of it.
-        if let Some(known) = self.batches.get(&batch) {
-            return (*known == (root, proof.signature)).then_some(layout);
+        let is_signed = match self.batches.get(&batch) {
+            Some(known) => *known == (root, proof.signature),
+            None => {
+                env.work.add(Op::Verify, 1);
+                let digest = StrandProof::digest(&slot.context, piece.used_rows(), batch, &root);
+                let is_signed =
+                    env.keys().verify(&slot.info.builder.key, &digest, &proof.signature);
+                env.work.wasted_checks += u64::from(!is_signed);
+                self.batches.extend(is_signed.then_some((batch, (root, proof.signature))));
+                is_signed
+            }
+        };
+        if is_signed && slot.route.is_some_and(|route| route.is_straight(used_rows)) {
+            self.strands.entry(strand).or_insert_with(|| (strand_root, piece.clone()));
         }
-        env.work.add(Op::Verify, 1);
-        let digest = StrandProof::digest(&slot.context, piece.used_rows(), batch, &root);
-        let is_signed = env.keys().verify(&slot.info.builder.key, &digest, &proof.signature);
-        env.work.wasted_checks += u64::from(!is_signed);
-        is_signed.then(|| {
-            self.batches.insert(batch, (root, proof.signature));
-            *self.layout.insert(layout)
-        })
+        is_signed.then(|| *self.layout.insert(layout))
+    }
+
+    /// Whether a slim piece of `strand` can be checked.
+    pub fn has_proof(&self, strand: u16) -> bool {
+        self.strands.contains_key(&strand)
+    }
+
+    /// The whole piece and the blob's layout, if `slim` belongs to a strand that has verified.
+    pub fn verify_slim(&self, env: &mut Env, slim: SlimPiece) -> Option<(Piece, StrandLayout)> {
+        let (layout, (root, first)) = (self.layout?, self.strands.get(&slim.strand)?);
+        env.work.add(Op::CheckProof, 1);
+        let claimed = layout.strand_root(slim.strand, slim.lane.into(), &slim.proven)?;
+        (claimed == *root).then(|| (first.sibling(slim), layout))
     }
 
     /// The layout of the pieces, once one has verified.

@@ -106,6 +106,7 @@ impl Population {
         let randomness = DevChain::randomness(&self.chain.seed, slot);
         Context {
             bands: self.network.bands(validators),
+            version: validators.version(),
             ..Context::square(chain, slot, randomness, side)
         }
     }

@@ -1,0 +1,48 @@
+//! Whether a blob's pieces go from their distributors straight to the custodians, or through relays.
+//!
+//! Either way each custodian must receive each of its pieces once. Straight, it gets none twice, and
+//! no colluding relay can lose one. But a distributor then sends one strand to the whole network by
+//! itself. That is no loss while there are strands for all distributors, or while one strand is quickly
+//! sent. Otherwise relays are quicker, since they bring every uplink to bear.
+//!
+//! Invariant: the choice follows from the chain and the blob's length alone, so all parties agree on it.
+
+use larkspur_wire::{FIRST_VERSION, Network, ValidatorSet, seeding, strands_per_row};
+
+use crate::tuning::straight::{LONE_STRAND_SHARE, PIECE_LINK_BITS, VALIDATORS_MAX};
+
+/// What a validator set does with its blobs, if it sends any of them straight.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Route {
+    /// The pieces of one strand for all custodians together.
+    pub strand_pieces: usize,
+    /// The fewest used rows of a blob that goes straight.
+    rows_min: usize,
+}
+
+impl Route {
+    /// The route of these `validators`. There is none if all their blobs go through relays.
+    pub fn of(network: &Network, validators: &ValidatorSet) -> Option<Self> {
+        let honest = seeding::honest_share(network);
+        let may_apply = validators.version() > FIRST_VERSION
+            && validators.len() <= VALIDATORS_MAX
+            && network.bands(validators) > 2
+            && honest > network.colluders_max.get();
+        let duties = validators.duties(network).filter(|_| may_apply)?;
+        let strand_pieces: usize =
+            (0..validators.len()).map(|index| usize::from(duties.bands_at(index))).sum();
+        // The chain names only a downlink, and a home's uplink is about half of that.
+        let up_bits_per_s = 0.5e6 * f64::from(network.member_down_mbit);
+        let strand_s = (strand_pieces as u64 * PIECE_LINK_BITS) as f64 / up_bits_per_s;
+        let is_quick = strand_s <= LONE_STRAND_SHARE * network.timing.deadline().as_secs_f64();
+        let strands_min =
+            if is_quick { 0 } else { (honest * validators.len() as f64 / 2.0) as usize };
+        let rows_min = strands_min / strands_per_row(network.side);
+        (rows_min <= network.tallest().data_rows()).then_some(Self { strand_pieces, rows_min })
+    }
+
+    /// Whether a blob that uses so many rows goes straight.
+    pub fn is_straight(self, used_rows: usize) -> bool {
+        used_rows >= self.rows_min
+    }
+}

@@ -1,0 +1,59 @@
+//! Sending straight to the custodians: where that is done, and how it is paced.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use super::ms;
+
+/// The most validators among whom pieces go straight. Each tells every other what it needs.
+pub const VALIDATORS_MAX: usize = 2000;
+/// The share of the time until the deadline that one strand may take on the slowest uplink, if a blob has
+/// too few strands to keep all distributors busy. It is about what the further hop of a relay takes.
+pub const LONE_STRAND_SHARE: f64 = 0.15;
+/// About what a piece takes on the link when it goes straight.
+pub const PIECE_LINK_BITS: u64 = 8 * 1220;
+
+// A custodian.
+
+/// How long before the slot a custodian, at its own moment, first says what it needs.
+pub const NEED_BEFORE: Range<Duration> = ms(1000)..ms(2000);
+/// How long after it has said "enough" a custodian takes a further piece to show that this was lost.
+pub const NEED_REPEAT: Duration = ms(400);
+/// The pieces that a custodian keeps for want of their strands' proofs, from all senders together. Each
+/// sender has its share by stake, and at least two strands' worth.
+pub const ORPHANS_MAX: usize = 2048;
+/// The share of a lane's pieces by which nearly every distributor that works has sent some.
+pub const SUPPLIERS_KNOWN_AT: f64 = 0.6;
+/// By how many percent the supply must be below what a custodian has told the distributors, for it to tell
+/// them anew. Far distributors make a healthy network look about so much poorer at first.
+pub const SUPPLY_STEP: u8 = 15;
+
+// A distributor.
+
+/// How long a distributor waits for "enough" once it has sent a custodian all that should suffice: a round trip
+/// to nearly everybody.
+pub const ENOUGH_AWAITED: Duration = ms(300);
+/// The most pieces that go to one custodian back to back. They are one packet to the kernel.
+pub const RUN_MAX: usize = 16;
+/// The time on a custodian's downlink that a run may take. At 25 Mbit/s that is 5 kB, which the
+/// shallowest queues have room for.
+pub const RUN_TIME: Duration = ms(2);
+/// The most pieces that a distributor offers to send in a second. Its thread must also receive.
+pub const PIECES_PER_S_MAX: u64 = 100_000;
+/// How long a distributor sends no pieces after it has read one of its own from a backlog.
+pub const READING_PAUSE: Duration = ms(1);
+/// How long before the slot a distributor tells the builder of its room. It does so twice, in case one is lost.
+pub const ROOM_BEFORE: [Duration; 2] = [ms(600), ms(300)];
+/// The time of sending for which a distributor takes strands ahead: a round trip to a far builder, and
+/// the time between two reports.
+pub const ROOM_WINDOW: Duration = ms(400);
+
+// The builder.
+
+/// How long before a strand may leave the builder deals and codes it.
+pub const DEALT_AHEAD: Duration = ms(60);
+/// How much later than another a spare strand fits a distributor's room. By then the distributor has
+/// been idle for a round trip, in which its custodians could have said that they have enough.
+pub const SPARE_LAG: Duration = ms(700);
+/// The share of a distributor's room that pages may take besides.
+pub const PAGES_SHARE: f64 = 0.5;
