@@ -6,9 +6,15 @@ use std::time::Duration;
 
 use larkspur_protocol::tuning::endpoint::PACER_LEAD;
 
-/// The kernel buffers to ask for: 300 ms of a node's downlink. It grants twice `net.core.rmem_max`
+/// The least kernel buffers to ask for: 300 ms of a home's downlink. It grants twice `net.core.rmem_max`
 /// at most, and twice this if it can, for it counts its own bookkeeping too.
 pub const SOCKET_BUFFER_BYTES: usize = 4 << 20;
+
+/// The receive buffer that a node with this downlink asks for: 100 ms of it, up to 256 MiB. The kernel takes
+/// memory only for what waits there.
+pub fn receive_buffer_bytes(down_bits_per_s: u64) -> usize {
+    (down_bits_per_s / 8 / 10).clamp(SOCKET_BUFFER_BYTES as u64, 256 << 20) as usize
+}
 
 /// How long a turn takes in datagrams before the machine may send. Datagrams that are left stay in
 /// the socket, so a flood that outruns the loop costs what it receives, and never what it sends.

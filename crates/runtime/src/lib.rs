@@ -45,7 +45,9 @@ use larkspur_store::Sealer;
 use larkspur_wire::{Foreseen, Time};
 
 pub use self::agreement::KeyAgreement;
-pub use self::batching::{Batching, RECEIVE_TIME_MAX, SOCKET_BUFFER_BYTES, Sleep};
+pub use self::batching::{
+    Batching, RECEIVE_TIME_MAX, SOCKET_BUFFER_BYTES, Sleep, receive_buffer_bytes,
+};
 #[cfg(any(test, feature = "testing"))]
 pub use self::clock::FEIGNED_SUSPENSION;
 use self::clock::{Jump, StepWatch};

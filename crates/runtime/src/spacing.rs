@@ -4,6 +4,8 @@
 //! rate. A policer or a shallow queue further on drops all but the first few. So they leave in short
 //! *bursts*, each when a link of the configured rate would take it.
 //!
+//! Each burst costs a wake-up, so those of a link above 480 Mbit/s are longer, in step with its rate.
+//!
 //! A thread that wakes late has lost time, which only a longer burst can make up. That is put off for as long
 //! as can be, so that a policer sees a rare long burst and not many, and a link with a deep queue loses no rate.
 //!
@@ -15,15 +17,17 @@
 
 use std::time::{Duration, Instant};
 
-/// The most bytes that leave at once, headers included: four full datagrams. A thread that wakes late
-/// sends two such bursts together, which a queue of 16 kB still holds.
-pub(super) const BURST_BYTES: usize = 6000;
+/// The bytes that may leave at once on any link, headers included: four full datagrams. A thread that wakes
+/// late sends two such bursts together, which a queue of 16 kB still holds.
+const BURST_BYTES: usize = 6000;
+/// The time on the link that a burst may take, if that is more. No thread can sleep much more briefly.
+const BURST_TIME: Duration = Duration::from_micros(100);
 /// How far a sender falls behind before it makes all of that up.
 const LAG_MAX: Duration = Duration::from_millis(10);
 /// A builder's calm. It is four times as long as a strand is under way, so most get through a policer.
 pub(super) const BUILDERS_CALM: Duration = Duration::from_millis(90);
-/// A shorter wait is spun out, since a sleep would overshoot it.
-const SLEEP_MIN: Duration = Duration::from_micros(50);
+/// A shorter wait is left out, since a sleep would miss its end by more.
+const SLEEP_MIN: Duration = Duration::from_micros(20);
 
 /// The timetable of one uplink, which all its sending threads share.
 #[derive(Debug)]
@@ -50,6 +54,11 @@ impl Spacing {
         }
     }
 
+    /// The most bytes that leave at once, headers included.
+    pub fn burst_bytes(&self) -> usize {
+        BURST_BYTES.max((self.bits_per_s as f64 / 8.0 * BURST_TIME.as_secs_f64()) as usize)
+    }
+
     /// Books a burst of `bytes` that the machine gave out at `handed_at`, and says when it may leave.
     pub fn book(&mut self, handed_at: Instant, bytes: usize, now: Instant) -> Instant {
         let mut due = self.link_free_at.max(handed_at);
@@ -72,10 +81,11 @@ impl Spacing {
     }
 }
 
-/// Returns at `time`, or at once if that has passed.
+/// Returns at about `time`, or at once if that has passed.
 pub(super) fn wait_until(time: Instant) {
-    while let Some(left) = time.checked_duration_since(Instant::now()) {
-        if left >= SLEEP_MIN { std::thread::sleep(left) } else { std::hint::spin_loop() }
+    let left = time.saturating_duration_since(Instant::now());
+    if left >= SLEEP_MIN {
+        std::thread::sleep(left);
     }
 }
 

@@ -11,7 +11,7 @@ use larkspur_protocol::tuning::endpoint::PACER_LEAD;
 use larkspur_protocol::{Input, Screen};
 use larkspur_wire::{Time, Unsealed};
 
-use super::batching::{Batching, Sleep};
+use super::batching::{Batching, Sleep, receive_buffer_bytes};
 use super::clock::system_time;
 use super::handle::{InputSender, Waker};
 use super::screener::Screener;
@@ -110,9 +110,16 @@ impl Udp {
         Ok(Self { socket, side_port, senders: None, screener: None, batching, is_busy: false })
     }
 
-    /// Makes this socket a node's, which accepts a few milliseconds of delay for far fewer
-    /// wake-ups.
-    pub fn frugal(self) -> io::Result<Self> {
+    /// Has the kernel hand over datagrams in runs, which is much cheaper. The socket must have no
+    /// [reading port](Self::reading_port), and cannot be [lent](Self::lend) from now on.
+    pub fn receive_runs(&self) {
+        self.socket.receive_runs();
+    }
+
+    /// Makes this socket that of a node with this downlink. It accepts a few milliseconds of delay for far
+    /// fewer wake-ups.
+    pub fn frugal(self, down_bits_per_s: u64) -> io::Result<Self> {
+        self.socket.ask_for_buffer(receive_buffer_bytes(down_bits_per_s))?;
         Ok(Self { batching: Batching::frugal(self.socket.buffer_bytes()?), ..self })
     }
 
@@ -145,15 +152,15 @@ impl Udp {
         Ok(Self { senders: Some(Senders::start(outboxes, spacing)?), ..self })
     }
 
-    /// Has a thread send a node's datagrams evenly at this rate, if what the node gives out at a time would
+    /// Has `count` threads send a node's datagrams evenly at this rate, if what the node gives out at a time would
     /// overflow a shallow queue. A slower node saves the wake-ups.
-    pub fn spaced(self, up_bits_per_s: u64) -> io::Result<Self> {
+    pub fn spaced(self, count: usize, up_bits_per_s: u64) -> io::Result<Self> {
         if up_bits_per_s as f64 / 8.0 * PACER_LEAD.as_secs_f64() <= QUEUE_BYTES_MIN {
             return Ok(self);
         }
         let spacing = Spacing::new(up_bits_per_s, Duration::ZERO, Instant::now());
-        let senders = Senders::start(vec![self.socket.another_outbox(false)], spacing)?;
-        Ok(Self { senders: Some(senders), ..self })
+        let outboxes = (0..count).map(|_| self.socket.another_outbox(false)).collect();
+        Ok(Self { senders: Some(Senders::start(outboxes, spacing)?), ..self })
     }
 
     /// The socket itself, for use before the machine runs.

@@ -22,7 +22,8 @@ const DISK: &str = "LARKSPUR_NODE_COST_DISK";
 pub fn run(participants: Participants, number: u32, boot: Time) -> Result {
     let setup = participants.setup(Who::Node(number), 0);
     KeyAgreement::start(setup.keys.clone())?.meet(participants.chain().validators(0));
-    let mut udp = Udp::bind(address(Who::Node(number)))?.frugal()?;
+    let mut udp = Udp::bind(address(Who::Node(number)))?.frugal(setup.link.down_bits_per_s)?;
+    udp.receive_runs();
     let store = Store::open(Arc::new(RealFolder::open(std::env::var(DISK)?)?))?;
     let runtime = Runtime::with_disks(Disks::new(store, system_time))?;
     let (inputs, handle, chain) =

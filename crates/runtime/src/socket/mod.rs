@@ -79,6 +79,13 @@ impl Socket {
         Ok(ReadingPort(Arc::new(second), self.sources.local.clone()))
     }
 
+    /// Has the kernel hand over each run of datagrams from one sender as one packet, which costs about as much
+    /// as one datagram. A socket with a reading port must not, since a run would go wholly to one of the two.
+    pub(super) fn receive_runs(&self) {
+        // An older kernel hands them over singly.
+        _ = sys::enable_runs(self.socket.as_fd());
+    }
+
     /// The same socket, for use before anything is read from this.
     pub fn lend(&self) -> io::Result<UdpSocket> {
         self.socket.try_clone()
@@ -115,6 +122,11 @@ impl Socket {
     /// How much room the kernel has granted for datagrams that wait to be read.
     pub fn buffer_bytes(&self) -> io::Result<usize> {
         SockRef::from(&self.socket).recv_buffer_size()
+    }
+
+    /// Asks the kernel for so many `bytes` of that room.
+    pub(super) fn ask_for_buffer(&self, bytes: usize) -> io::Result<()> {
+        SockRef::from(&self.socket).set_recv_buffer_size(bytes)
     }
 
     /// The next datagram, if one is waiting.
@@ -221,6 +233,26 @@ mod tests {
         }
         while socket.receive().unwrap().is_some() {}
         assert!(socket.take_drops() > 0);
+    }
+
+    #[test]
+    fn runs_arrive_as_the_datagrams_that_were_sent() {
+        for listen in ["0.0.0.0:0", "[::]:0"] {
+            let mut socket = Socket::bind(listen.parse().unwrap()).unwrap();
+            socket.receive_runs();
+            let to = SocketAddr::from(([127, 0, 0, 3], socket.address().unwrap().port()));
+            let mut peer = Socket::bind("127.0.0.1:0".parse().unwrap()).unwrap();
+            let lengths = [(50, 1472), (2, 0), (1, 700), (90, 9), (3, 1200)];
+            let lengths = lengths.into_iter().flat_map(|(count, bytes)| vec![bytes; count]);
+            let sent = Vec::from_iter(lengths.zip(0..).map(|(bytes, fill)| vec![fill; bytes]));
+            sent.iter().for_each(|bytes| peer.send(to, bytes.clone().into()));
+            peer.flush();
+            for bytes in sent {
+                let came = (0..1_000_000).find_map(|_| socket.receive().unwrap()).unwrap();
+                assert_eq!((came.from, came.to), (peer.address().unwrap(), Some(to.ip())));
+                assert_eq!(came.bytes, bytes);
+            }
+        }
     }
 
     #[test]

@@ -19,7 +19,7 @@ use socket2::{SockAddr, SockRef};
 
 use super::ports::twin_of;
 use super::refusals::Refusals;
-use super::sys::{self, BATCH, Outgoing, SEGMENTS_MAX};
+use super::sys::{self, Outgoing, SENT_MAX};
 
 /// The slowest that a full buffer is waited for to drain. The kernel wakes a sender when half of it
 /// is free, so the largest takes 100 ms.
@@ -60,13 +60,10 @@ impl Outbox {
 
     /// Sends a datagram, by the next [`Outbox::flush`] at the latest. With no `from` the system chooses.
     pub fn send(&mut self, to: SocketAddr, from: Option<IpAddr>, bytes: Bytes) {
-        let to = SockAddr::from(to);
-        // A full batch waits for the end of the run that it ends with.
-        let continues_run = self.unsent.last().is_some_and(|last| last.to == to);
-        if self.unsent.len() >= if continues_run { SEGMENTS_MAX } else { BATCH } {
+        if self.unsent.len() == SENT_MAX {
             self.flush();
         }
-        self.unsent.push(Outgoing { to, from, bytes });
+        self.unsent.push(Outgoing { to: SockAddr::from(to), from, bytes });
     }
 
     /// Hands every datagram to the kernel, and says whether it took all. One that it refuses is counted

@@ -1,10 +1,11 @@
-//! The Linux calls that no safe wrapper offers together: `recvmmsg` with timestamps and the local address,
-//! `sendmmsg` with segmentation offload and a source address, and the count of dropped datagrams.
+//! The Linux calls that no safe wrapper offers together: `recvmmsg` with receive offload, timestamps and the
+//! local address, `sendmmsg` with segmentation offload and a source address, and the count of dropped datagrams.
 
 use std::collections::VecDeque;
+use std::mem::MaybeUninit;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::os::fd::{AsRawFd, BorrowedFd};
-use std::{array, io, mem, ptr};
+use std::{array, io, mem, ptr, slice};
 
 use bytes::Bytes;
 use larkspur_wire::Time;
@@ -36,62 +37,70 @@ pub(super) struct Outgoing {
 
 /// The most packets in one system call.
 pub(super) const BATCH: usize = 16;
+/// The most datagrams that are sent in one system call.
+pub(super) const SENT_MAX: usize = 128;
 /// The most datagrams in one packet. So many of 1,472 B fit its 64 KiB.
-pub(super) const SEGMENTS_MAX: usize = 44;
-/// The size of a receive buffer. It is more than any valid datagram, so a longer one is cut short
+const SEGMENTS_MAX: usize = 44;
+/// The most that is kept of a datagram. It is more than any valid one has, so a longer one is cut short
 /// and fails to parse.
 const DATAGRAM_BYTES_MAX: usize = 1536;
+/// The longest packet. It is a run of datagrams from one sender, all as long as the first but for the last.
+const PACKET_BYTES_MAX: usize = 64 << 10;
 
 const NO_VECTOR: libc::iovec = libc::iovec { iov_base: ptr::null_mut(), iov_len: 0 };
 
-/// The control message that says when a datagram has arrived.
+/// What the kernel says about a packet.
 #[repr(C)]
-struct Stamp {
-    header: libc::cmsghdr,
-    time: libc::timespec,
-}
-
-/// Room for one datagram, and for what the kernel says about it.
-#[repr(C)]
-struct Buffer {
+struct Envelope {
     source: libc::sockaddr_in6,
-    stamp: Stamp,
-    local: PacketInfo,
-    payload: [u8; DATAGRAM_BYTES_MAX],
+    /// Room for three control messages: the datagrams' length, their time and the local address.
+    control: [u64; 12],
 }
 
-/// The receive buffers for one batch of datagrams.
-pub(super) struct Buffers(Box<[Buffer; BATCH]>);
+/// The receive buffers for one batch of packets. Only the pages that packets have reached take memory.
+pub(super) struct Buffers(Box<[MaybeUninit<u8>]>);
 
 impl Buffers {
     pub(super) fn new() -> Self {
-        // SAFETY: a buffer holds only integers, for which zero is valid.
-        Self(Box::new(unsafe { mem::zeroed() }))
+        Self(Box::new_uninit_slice(BATCH * PACKET_BYTES_MAX))
     }
 
-    /// Moves up to a batch of datagrams from the kernel into `unread`, and says how many.
+    /// Moves the datagrams of up to a batch of packets from the kernel into `unread`, and says how many packets.
     pub(super) fn receive(
         &mut self,
         socket: BorrowedFd,
         unread: &mut VecDeque<Received>,
     ) -> io::Result<usize> {
         let (mut vectors, mut headers) = ([NO_VECTOR; BATCH], blank_headers());
-        for ((buffer, vector), header) in self.0.iter_mut().zip(&mut vectors).zip(&mut headers) {
-            vector.iov_base = buffer.payload.as_mut_ptr().cast();
-            vector.iov_len = DATAGRAM_BYTES_MAX;
+        // SAFETY: an envelope holds only integers, for which zero is valid.
+        let mut envelopes: [Envelope; BATCH] = unsafe { mem::zeroed() };
+        let rooms = self.0.chunks_mut(PACKET_BYTES_MAX).zip(&mut envelopes);
+        for (((payload, envelope), vector), header) in rooms.zip(&mut vectors).zip(&mut headers) {
+            (vector.iov_base, vector.iov_len) = (payload.as_mut_ptr().cast(), payload.len());
             header.msg_hdr.msg_iov = vector;
-            header.msg_hdr.msg_name = (&raw mut buffer.source).cast();
-            header.msg_hdr.msg_namelen = size_of::<libc::sockaddr_in6>() as _;
-            header.msg_hdr.msg_control =
-                ptr::from_mut(buffer).wrapping_byte_add(mem::offset_of!(Buffer, stamp)).cast();
-            header.msg_hdr.msg_controllen = (size_of::<Stamp>() + size_of::<PacketInfo>()) as _;
+            header.msg_hdr.msg_name = (&raw mut envelope.source).cast();
+            header.msg_hdr.msg_namelen = size_of_val(&envelope.source) as _;
+            header.msg_hdr.msg_control = (&raw mut envelope.control).cast();
+            header.msg_hdr.msg_controllen = size_of_val(&envelope.control) as _;
         }
         // SAFETY: every header points at live buffers of the lengths that it states.
         let count = checked(unsafe {
             libc::recvmmsg(socket.as_raw_fd(), headers.as_mut_ptr(), BATCH as _, 0, ptr::null_mut())
         })?;
-        let filled = self.0.iter().zip(&headers).take(count);
-        unread.extend(filled.map(|(buffer, header)| buffer.read(header)));
+        let rooms = self.0.chunks(PACKET_BYTES_MAX).zip(&envelopes);
+        for ((room, envelope), header) in rooms.zip(&headers).take(count) {
+            let filled = &room[..header.msg_len as usize];
+            // SAFETY: the kernel has written so many bytes.
+            let packet = unsafe { slice::from_raw_parts(filled.as_ptr().cast(), filled.len()) };
+            // SAFETY: the kernel has filled in this header, and its envelope is live.
+            let Notes { at, to, datagram_bytes } = unsafe { Notes::of(&header.msg_hdr) };
+            let (from, at) = (envelope.source(), at.unwrap_or_else(system_time));
+            let datagrams = packet.chunks(datagram_bytes.unwrap_or(PACKET_BYTES_MAX));
+            unread.extend(datagrams.chain(packet.is_empty().then_some(packet)).map(|bytes| {
+                let bytes = Bytes::copy_from_slice(&bytes[..bytes.len().min(DATAGRAM_BYTES_MAX)]);
+                Received { from, to, bytes, at }
+            }));
+        }
         Ok(count)
     }
 }
@@ -102,21 +111,53 @@ impl std::fmt::Debug for Buffers {
     }
 }
 
-impl Buffer {
-    fn read(&self, header: &libc::mmsghdr) -> Received {
-        let Stamp { header: control, time } = &self.stamp;
-        let stamped =
-            header.msg_hdr.msg_controllen != 0 && control.cmsg_type == libc::SCM_TIMESTAMPNS;
-        let stamp = Time(time.tv_sec as u64 * 1_000_000 + time.tv_nsec as u64 / 1000);
-        let has_local = header.msg_hdr.msg_controllen > size_of::<Stamp>() as _;
-        Received {
-            from: self.source(),
-            to: has_local.then(|| self.local.ip()),
-            bytes: Bytes::copy_from_slice(&self.payload[..header.msg_len as usize]),
-            at: if stamped { stamp } else { system_time() },
-        }
-    }
+/// What the control messages of a packet say.
+#[derive(Default)]
+struct Notes {
+    at: Option<Time>,
+    to: Option<IpAddr>,
+    /// The length of its datagrams, if it has several.
+    datagram_bytes: Option<usize>,
+}
 
+impl Notes {
+    /// # Safety
+    /// The kernel must have filled in `header`, whose control messages must still be live.
+    unsafe fn of(header: &libc::msghdr) -> Self {
+        let mut notes = Self::default();
+        // SAFETY: these calls stay within the control messages, each of which has the data of its type.
+        unsafe {
+            let mut next = libc::CMSG_FIRSTHDR(header);
+            while let Some(message) = next.as_ref() {
+                let data = libc::CMSG_DATA(next);
+                match (message.cmsg_level, message.cmsg_type) {
+                    (libc::SOL_SOCKET, libc::SCM_TIMESTAMPNS) => {
+                        let time = data.cast::<libc::timespec>().read_unaligned();
+                        let micros = time.tv_sec as u64 * 1_000_000 + time.tv_nsec as u64 / 1000;
+                        notes.at = Some(Time(micros));
+                    }
+                    (libc::SOL_UDP, libc::UDP_GRO) => {
+                        let bytes = data.cast::<libc::c_int>().read_unaligned();
+                        notes.datagram_bytes = (bytes > 0).then_some(bytes as usize);
+                    }
+                    (libc::IPPROTO_IP, libc::IP_PKTINFO) => {
+                        let info = data.cast::<libc::in_pktinfo>().read_unaligned();
+                        notes.to = Some(info.ipi_spec_dst.s_addr.to_ne_bytes().into());
+                    }
+                    (libc::IPPROTO_IPV6, libc::IPV6_PKTINFO) => {
+                        let info = data.cast::<libc::in6_pktinfo>().read_unaligned();
+                        notes.to = Some(IpAddr::from(info.ipi6_addr.s6_addr).to_canonical());
+                    }
+                    _ => {}
+                }
+                next = libc::CMSG_NXTHDR(header, next);
+            }
+        }
+        notes
+    }
+}
+
+impl Envelope {
     fn source(&self) -> SocketAddr {
         let libc::sockaddr_in6 { sin6_family, sin6_port, sin6_flowinfo, sin6_addr, .. } =
             self.source;
@@ -129,7 +170,7 @@ impl Buffer {
     }
 }
 
-/// The control message with this machine's end of a datagram: where it has arrived, or is sent from.
+/// The control message with the address from which a datagram is sent.
 #[derive(Clone, Copy)]
 #[repr(C)]
 struct PacketInfo {
@@ -156,13 +197,6 @@ impl PacketInfo {
         (source.header.cmsg_level, source.header.cmsg_type) = (level, kind);
         source.header.cmsg_len = (size_of::<libc::cmsghdr>() + length) as _;
         source
-    }
-
-    fn ip(&self) -> IpAddr {
-        match self.header.cmsg_level {
-            libc::IPPROTO_IP => IpAddr::from(array::from_fn::<u8, 4, _>(|at| self.info[4 + at])),
-            _ => IpAddr::from(array::from_fn::<u8, 16, _>(|at| self.info[at])).to_canonical(),
-        }
     }
 }
 
@@ -206,8 +240,8 @@ pub(super) fn send(
     datagrams: &[Outgoing],
     segments: bool,
 ) -> io::Result<usize> {
-    let datagrams = &datagrams[..datagrams.len().min(SEGMENTS_MAX)];
-    let mut vectors = [NO_VECTOR; SEGMENTS_MAX];
+    let datagrams = &datagrams[..datagrams.len().min(SENT_MAX)];
+    let mut vectors = [NO_VECTOR; SENT_MAX];
     for (Outgoing { bytes, .. }, vector) in datagrams.iter().zip(&mut vectors) {
         (vector.iov_base, vector.iov_len) = (bytes.as_ptr().cast_mut().cast(), bytes.len());
     }
@@ -219,6 +253,7 @@ pub(super) fn send(
             && !a.bytes.is_empty()
             && (a.bytes.len(), &a.to, a.from) == (b.bytes.len(), &b.to, b.from)
     });
+    let runs = runs.flat_map(|run| run.chunks(SEGMENTS_MAX));
     for ((run, header), control) in runs.zip(&mut headers).zip(&mut controls) {
         let (Outgoing { to, from, bytes }, header) = (&run[0], &mut header.msg_hdr);
         (header.msg_iov, header.msg_iovlen) = (next_vector, run.len() as _);
@@ -251,6 +286,11 @@ pub(super) fn check_kernel(socket: BorrowedFd) -> io::Result<()> {
 /// Has the kernel note when each datagram arrives.
 pub(super) fn enable_timestamps(socket: BorrowedFd) -> io::Result<()> {
     set_option(socket, libc::SOL_SOCKET, libc::SO_TIMESTAMPNS, 1)
+}
+
+/// Has the kernel hand over a run of datagrams from one sender as one packet. It can since Linux 5.0.
+pub(super) fn enable_runs(socket: BorrowedFd) -> io::Result<()> {
+    set_option(socket, libc::SOL_UDP, libc::UDP_GRO, 1)
 }
 
 /// Has the kernel say to which address each datagram was sent. IPv6's option covers both families.

@@ -5,7 +5,7 @@ use std::net::{Ipv4Addr, UdpSocket};
 
 use larkspur_chain_view::finding::{Check, Finding};
 use larkspur_protocol::is_count_sure;
-use larkspur_runtime::SOCKET_BUFFER_BYTES;
+use larkspur_runtime::receive_buffer_bytes;
 use larkspur_sizing::capacity::has_time_to_poll;
 use larkspur_sizing::holdable::Holdable;
 use larkspur_wire::{Network, ValidatorSet};
@@ -76,7 +76,8 @@ fn judge_sizes(
 pub(super) fn check_buffers(network: &Network, link: &Link) -> Finding {
     let granted = || -> io::Result<usize> {
         let socket = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0))?;
-        SockRef::from(&socket).set_recv_buffer_size(SOCKET_BUFFER_BYTES)?;
+        let asked = receive_buffer_bytes(link.rates().down_bits_per_s);
+        SockRef::from(&socket).set_recv_buffer_size(asked)?;
         SockRef::from(&socket).recv_buffer_size()
     };
     match granted() {
@@ -87,8 +88,7 @@ pub(super) fn check_buffers(network: &Network, link: &Link) -> Finding {
 
 fn judge_buffer(network: &Network, link: &Link, bytes: usize) -> Finding {
     let share_of_full_size = network.capacity() as f64 / f64::from(32 << 20);
-    let down_mbit = link.down_mbit.max(network.member_down_mbit.into());
-    let mbit = down_mbit.min(STREAM_MBIT_MAX * share_of_full_size);
+    let mbit = link.down_mbit.min(STREAM_MBIT_MAX * share_of_full_size);
     let lasts_ms = 8.0 * bytes as f64 / BOOKKEEPING / mbit / 1e3;
     let seen = format!(
         "a socket's buffer holds {lasts_ms:.0} ms of a blob that comes at {mbit:.1} Mbit/s"
@@ -96,8 +96,9 @@ fn judge_buffer(network: &Network, link: &Link, bytes: usize) -> Finding {
     if lasts_ms >= PAUSE_MS {
         return Check::Buffers.passed(seen);
     }
+    let needed = receive_buffer_bytes((mbit * 1e6) as u64);
     Check::Buffers.failed(format!(
-        "{seen}: set the sysctl `net.core.rmem_max` to {SOCKET_BUFFER_BYTES}, on the host if this is a container"
+        "{seen}: set the sysctl `net.core.rmem_max` to {needed}, on the host if this is a container"
     ))
 }
 
@@ -105,6 +106,7 @@ fn judge_buffer(network: &Network, link: &Link, bytes: usize) -> Finding {
 mod tests {
     use larkspur_chain_view::finding::Outcome;
     use larkspur_grid::Side;
+    use larkspur_runtime::SOCKET_BUFFER_BYTES;
 
     use super::*;
 
@@ -120,6 +122,19 @@ mod tests {
         assert_eq!(outcome(Side::FULL, STOCK_BYTES), Outcome::Failed);
         assert_eq!(outcome(Side::FULL, 2 * SOCKET_BUFFER_BYTES), Outcome::Passed);
         assert_eq!(outcome(Side::new(64).unwrap(), STOCK_BYTES), Outcome::Passed);
+    }
+
+    #[test]
+    fn the_advised_sysctl_is_enough() {
+        for (mib, down_mbit) in [(32, 100.0), (128, 1000.0), (128, 10_000.0), (1024, 100_000.0)] {
+            let network = Network { blob_bytes: Some(mib << 20), ..NETWORK };
+            let link = Link { down_mbit, ..Link::default() };
+            let advice = judge_buffer(&network, &link, STOCK_BYTES).message;
+            let advised = advice.split([' ', ',']).filter_map(|word| word.parse().ok()).next_back();
+            let asked = receive_buffer_bytes(link.rates().down_bits_per_s);
+            let granted = 2 * asked.min(advised.unwrap());
+            assert_eq!(judge_buffer(&network, &link, granted).outcome, Outcome::Passed);
+        }
     }
 
     #[test]
