@@ -21,12 +21,14 @@ const DISK_FINISH_MAX: Duration = Duration::from_secs(4);
 /// Carries out a request, however long it takes, and gives the reply if it has one.
 pub type Disk = Box<dyn FnMut(DiskRequest) -> Option<DiskReply> + Send>;
 
-/// A node's two stores. Each gets a thread, so that a verdict never waits behind lines.
+/// A node's two stores. Each gets a thread, so that a verdict never waits behind lines. A third scrubs.
 pub struct Disks {
     /// The verdict log, which takes the requests for which [`DiskRequest::is_for_verdicts`].
     pub verdicts: Disk,
-    /// The custody store, which takes all requests that are not for the verdict log.
+    /// The custody store, which takes all requests that the other two do not.
     pub custody: Disk,
+    /// What takes [`DiskRequest::CompareFile`], so that no save waits for the scrubber.
+    pub scrub: Disk,
 }
 
 impl Disks {
@@ -35,7 +37,9 @@ impl Disks {
         Store { mut verdicts, mut custody, .. }: Store,
         clock: impl Fn() -> Time + Send + 'static,
     ) -> Self {
+        let checksums = custody.checksums();
         Self {
+            scrub: Box::new(move |request| checksums.execute(request)),
             verdicts: Box::new(move |request| verdicts.execute_by(request, &clock)),
             custody: Box::new(move |request| custody.execute(request)),
         }
@@ -44,8 +48,8 @@ impl Disks {
 
 pub(super) struct Workers<M: ?Sized> {
     handle: Handle<M>,
-    /// The threads of the verdict log and of the custody store.
-    disks: Option<[DiskThread; 2]>,
+    /// The threads of the verdict log, of the custody store and of the scrubber.
+    disks: Option<[DiskThread; 3]>,
     /// What bars a slot on the caller's thread. Without it, that waits its turn at the verdict log.
     pub(super) sealer: Option<Sealer>,
 }
@@ -58,7 +62,8 @@ impl<M: ?Sized + 'static> Workers<M> {
     pub(super) fn attach(&mut self, disks: Disks) -> io::Result<()> {
         let verdicts = DiskThread::spawn("verdicts", disks.verdicts, self.handle.clone())?;
         let custody = DiskThread::spawn("custody", disks.custody, self.handle.clone())?;
-        self.disks = Some([verdicts, custody]);
+        let scrub = DiskThread::spawn("scrub", disks.scrub, self.handle.clone())?;
+        self.disks = Some([verdicts, custody, scrub]);
         Ok(())
     }
 
@@ -68,8 +73,12 @@ impl<M: ?Sized + 'static> Workers<M> {
             sealer.close(*slot);
             return None;
         }
-        let [verdicts, custody] = self.disks.as_ref()?;
-        let disk = if request.is_for_verdicts() { verdicts } else { custody };
+        let [verdicts, custody, scrub] = self.disks.as_ref()?;
+        let disk = match request {
+            DiskRequest::CompareFile { .. } => scrub,
+            _ if request.is_for_verdicts() => verdicts,
+            _ => custody,
+        };
         match disk.requests.try_send(request).err()? {
             TrySendError::Full(request) => request.refuse(DiskError::Hung),
             TrySendError::Disconnected(_) => panic!("a disk's thread has panicked"),

@@ -12,6 +12,7 @@ use larkspur_protocol::DiskError;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Folder;
+use crate::checksums::Checksum;
 
 /// How much of a file a disk loses at once.
 const BLOCK_BYTES: usize = 4096;
@@ -104,6 +105,8 @@ pub(crate) struct Recovered {
     /// All of the file but a trailer that was found.
     pub content: Vec<u8>,
     pub condition: Condition,
+    /// That of the whole file, as it was read.
+    pub checksum: Checksum,
     /// Why it could not be read in one piece.
     pub failure: Option<DiskError>,
 }
@@ -121,12 +124,13 @@ pub(crate) fn read(
         }
         read => (read?, None),
     };
+    let checksum = Checksum::of(&[&content]);
     let condition = match repair(&mut content) {
         // A bad sector may have had only zeros.
         Condition::Sound if failure.is_some() => Condition::Damaged,
         condition => condition,
     };
-    Ok(Recovered { content, condition, failure })
+    Ok(Recovered { content, condition, checksum, failure })
 }
 
 /// Up to `length_max` bytes of a file, with zeros for the sectors that cannot be read, if those are few.

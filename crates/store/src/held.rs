@@ -7,17 +7,23 @@
 use std::sync::Arc;
 
 use larkspur_grid::{Axis, Context, rebuild_blob};
-use larkspur_protocol::{Custody, DiskError};
+use larkspur_protocol::{Custody, DiskError, SlotFile};
 use larkspur_wire::HeaderId;
 
 use crate::blob_file::{self, Draft, LOG_MAGIC};
 use crate::block_parity::{self, Condition, Recovered};
 use crate::names::{BLOB, DRAFT, band_name, file_name};
-use crate::{Folder, band_file, piece_log};
+use crate::{Checksums, Folder, band_file, piece_log};
 
 /// The slot's blob, checked but for the header's signature: the columns of its file in their order, and then
-/// all others that pass. A log, or a file that has had to be repaired, is written anew.
-pub(crate) fn load(folder: &dyn Folder, context: Context) -> Result<Custody, DiskError> {
+/// all others that pass. A log, or a file that has had to be repaired, is written anew. Any other's checksum
+/// is noted.
+pub(crate) fn load(
+    folder: &dyn Folder,
+    context: Context,
+    checksums: &Checksums,
+) -> Result<Custody, DiskError> {
+    checksums.set(context.slot, SlotFile::Blob, None);
     let (mut blob, file) = read(folder, context)?;
     if blob_file::magic(&file.content) == Some(LOG_MAGIC) {
         write_anew(folder, &blob);
@@ -26,6 +32,8 @@ pub(crate) fn load(folder: &dyn Folder, context: Context) -> Result<Custody, Dis
         let name = file_name(context.slot, BLOB);
         tracing::warn!("{name} is damaged or cut short, and is written anew");
         write_anew(folder, &blob);
+    } else {
+        checksums.set(context.slot, SlotFile::Blob, Some(file.checksum));
     }
     drop(file);
     band_file::add_other_columns(&mut blob).ok_or(DiskError::Damaged)?;

@@ -90,8 +90,10 @@ fn process() {
     let Store { mut verdicts, mut custody, .. } =
         Store::open(Arc::new(RealFolder::open(".").unwrap())).unwrap();
     let verdicts = Box::new(move |request| verdicts.execute(request));
+    let checksums = custody.checksums();
+    let scrub = Box::new(move |request| checksums.execute(request));
     let custody = Box::new(move |request| custody.execute(request));
-    let runtime = Runtime::with_disks(Disks { verdicts, custody }).unwrap();
+    let runtime = Runtime::with_disks(Disks { verdicts, custody, scrub }).unwrap();
     let handle = runtime.handle();
     handle.input(Input::Joined(Vec::new())).unwrap();
     std::thread::spawn(move || {

@@ -46,6 +46,8 @@ pub(super) struct BlobFiles {
     /// The slots whose turn it is to be read back, and the one whose turn came last.
     pub to_scrub: VecDeque<u64>,
     pub scrubbed: u64,
+    /// Those of them that must be loaded, whatever their checksums say.
+    pub to_load: BTreeSet<u64>,
 }
 
 impl BlobFiles {
@@ -123,14 +125,25 @@ impl BlobFiles {
         self.to_scrub.pop_front()
     }
 
+    /// Whether it is enough to compare the blob of `slot`, whose turn has come, with its checksum.
+    pub fn may_compare(&mut self, slot: u64) -> bool {
+        let file = self.files.get(&slot);
+        !self.to_load.remove(&slot)
+            && !self.is_doubted(slot)
+            && matches!(file, Some(BlobFile::Sound { is_checked: true, failed_reads: 0, .. }))
+    }
+
+    /// Has the blob of `slot` loaded before any other is read back.
     pub fn scrub_first(&mut self, slot: u64) {
         self.to_scrub.retain(|&other| other != slot);
         self.to_scrub.push_front(slot);
+        self.to_load.insert(slot);
     }
 
     /// Gives a few blobs their turn to be read back, from the newest to the oldest.
     pub fn take_turns(&mut self, timing: Timing) {
         if self.to_scrub.is_empty() {
+            self.to_load.clear();
             let older = self.files.range(..self.scrubbed).rev();
             let in_turn = older.chain(self.files.iter().rev()).map(|(&slot, _)| slot);
             self.to_scrub.extend(in_turn.take(self.files.len().div_ceil(scrub_pass_slots(timing))));

@@ -28,7 +28,7 @@ use strum::{EnumCount, VariantArray};
 pub(crate) use self::clock::SteadyClock;
 pub use self::disk::{
     BlobLabel, Custody, DiskError, DiskReply, DiskRequest, DueVerdict, Lack, LanePiece, LogEnd,
-    Past,
+    Past, SlotFile,
 };
 pub use self::event::{Backlog, Counters, Dropped, Event, EventKind, Publication};
 pub use self::screen::{Screen, Seeding};

@@ -93,7 +93,7 @@ fn mostly_empty(bands: u16) -> Custody {
     every_column(32, bands, 3000)
 }
 
-fn every_column(side: u16, bands: u16, length: usize) -> Custody {
+pub fn every_column(side: u16, bands: u16, length: usize) -> Custody {
     let (indexes, side) = (0..side, Side::new(side.into()).unwrap());
     let context = Context { bands, ..Context::square([1; 32], 1, [2; 32], side) };
     let grid = Grid::commit(context, &blob(1, length)).unwrap();

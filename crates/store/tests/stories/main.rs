@@ -1,6 +1,7 @@
 //! The stores by themselves, and then under whole nodes in a small net.
 
 mod blobs;
+mod checksums;
 mod custody;
 mod damage;
 mod drafts;

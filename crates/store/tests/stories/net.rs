@@ -368,10 +368,16 @@ impl TestNet {
     }
 
     fn ask_disk(&mut self, who: usize, request: DiskRequest) {
-        use DiskRequest::{LoadBlob, LoadCustody, LoadHeldBand, ScrubCustody};
+        use DiskRequest::{CompareFile, LoadBlob, LoadCustody, LoadHeldBand, ScrubCustody};
         let Host { read_time, disk_queue, .. } = &mut self.hosts[who];
-        let is_read =
-            matches!(request, LoadCustody(..) | ScrubCustody(..) | LoadBlob(_) | LoadHeldBand(..));
+        let is_read = matches!(
+            request,
+            CompareFile { .. }
+                | LoadCustody(..)
+                | ScrubCustody(..)
+                | LoadBlob(_)
+                | LoadHeldBand(..)
+        );
         let done_at =
             disk_queue.back().map_or(self.now, |last| last.0) + *read_time * is_read.into();
         match request.is_for_verdicts() || done_at == self.now {
