@@ -17,6 +17,10 @@ pub const PIECE_LINK_BITS: u64 = 8 * 1220;
 
 /// How long before the slot a custodian, at its own moment, first says what it needs.
 pub const NEED_BEFORE: Range<Duration> = ms(1000)..ms(2000);
+/// The share of its downlink, or of what its thread has been seen to read, that a custodian asks for.
+pub const INTAKE_SHARE: f64 = 0.92;
+/// The time between two looks at its pace. A change costs a datagram to every validator.
+pub const REVIEW_GAP: Duration = ms(100);
 /// How long after it has said "enough" a custodian takes a further piece to show that this was lost.
 pub const NEED_REPEAT: Duration = ms(400);
 /// The pieces that a custodian keeps for want of their strands' proofs, from all senders together. Each
@@ -24,15 +28,18 @@ pub const NEED_REPEAT: Duration = ms(400);
 pub const ORPHANS_MAX: usize = 2048;
 /// The share of a lane's pieces by which nearly every distributor that works has sent some.
 pub const SUPPLIERS_KNOWN_AT: f64 = 0.6;
-/// By how many percent the supply must be below what a custodian has told the distributors, for it to tell
-/// them anew. Far distributors make a healthy network look about so much poorer at first.
-pub const SUPPLY_STEP: u8 = 15;
+/// By how many percent the supply must be short of the whole, for a custodian to tell the distributors. Far ones
+/// make a healthy network look about so much poorer at first. After that, a third as much of a change is told.
+pub const SUPPLY_STEP: u8 = 24;
 
 // A distributor.
 
 /// How long a distributor waits for "enough" once it has sent a custodian all that should suffice: a round trip
 /// to nearly everybody.
 pub const ENOUGH_AWAITED: Duration = ms(300);
+/// How long before the first part of a blob reaches a distributor it takes the custodians' clocks to have started.
+/// That part has had to travel, and a downlink's queue has room for so much.
+pub const CLOCK_LEAD: Duration = ms(40);
 /// The most pieces that go to one custodian back to back. They are one packet to the kernel.
 pub const RUN_MAX: usize = 16;
 /// The time on a custodian's downlink that a run may take. At 25 Mbit/s that is 5 kB, which the

@@ -30,7 +30,7 @@ pub struct Need {
     pub lacks_pages: bool,
     /// The share of the builder's strands that it expects to reach it, in percent.
     pub supply: u8,
-    /// The most pieces to send it in a second. It is 0 if it has enough.
+    /// The most pieces to send it in a second, from all distributors together. It is 0 if it has enough.
     pub pieces_per_s: u32,
 }
 

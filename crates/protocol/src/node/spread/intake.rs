@@ -4,6 +4,7 @@
 //! Invariant: each sender has its own bounded room for such pieces, so none can displace another's.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use larkspur_wire::{Message, Need, SlimPiece, Time, Validator};
 use rand::RngExt;
@@ -13,8 +14,11 @@ use rustc_hash::FxHashMap;
 use crate::endpoint::Env;
 use crate::node::context::{Addressed, SlotContext};
 use crate::tuning::straight::{
-    NEED_BEFORE, NEED_REPEAT, ORPHANS_MAX, PIECE_LINK_BITS, SUPPLY_STEP,
+    INTAKE_SHARE, NEED_BEFORE, NEED_REPEAT, ORPHANS_MAX, PIECE_LINK_BITS, REVIEW_GAP, SUPPLY_STEP,
 };
+
+/// The most turns that changes of pace use. Two more say "enough".
+const TURNS_MAX: u8 = 64;
 
 /// What this node knows of one distributor.
 #[derive(Default)]
@@ -31,22 +35,20 @@ struct Sender {
 pub(super) struct Intake {
     need: Need,
     /// How long before the slot it first tells them, until it has.
-    greets_before: Option<std::time::Duration>,
+    greets_before: Option<Duration>,
     senders: FxHashMap<Validator, Sender>,
     untold: Vec<Validator>,
     has_listed_suppliers: bool,
+    /// When it last looked at its pace, and the pieces that it had by then.
+    reviewed: Option<(Time, usize)>,
+    /// Until when the flow shows the socket's losses, and so nothing of the supply.
+    steady_until: Time,
 }
 
 impl Intake {
     pub fn new(env: &mut Env, slot: &SlotContext) -> Self {
-        let pieces_per_s = (env.link().down_bits_per_s / PIECE_LINK_BITS).clamp(1, u32::MAX.into());
-        let need = Need {
-            slot: slot.info.slot,
-            turn: 0,
-            lacks_pages: true,
-            supply: 100,
-            pieces_per_s: pieces_per_s as u32,
-        };
+        let (slot, pieces_per_s) = (slot.info.slot, link_pieces_per_s(env));
+        let need = Need { slot, turn: 0, lacks_pages: true, supply: 100, pieces_per_s };
         let greets_before = Some(env.rng.random_range(NEED_BEFORE));
         Self {
             need,
@@ -54,6 +56,8 @@ impl Intake {
             senders: FxHashMap::default(),
             untold: Vec::new(),
             has_listed_suppliers: false,
+            reviewed: None,
+            steady_until: Time::ZERO,
         }
     }
 
@@ -68,11 +72,37 @@ impl Intake {
         }
     }
 
-    /// Takes the measured `supply`, and tells the distributors if that is much poorer than they think.
-    pub fn supply_is(&mut self, env: &mut Env, slot: &SlotContext, supply: f64) {
-        let supply = (100.0 * supply) as u8;
-        if supply < self.need.supply.saturating_sub(SUPPLY_STEP) {
-            self.need = Need { turn: self.need.turn + 1, supply, ..self.need };
+    /// Takes the measured `supply` and the `pieces` that have come, and tells the distributors if they
+    /// should change their pace. A socket that overflows shows that the thread is slower than the link.
+    pub fn review(
+        &mut self,
+        env: &mut Env,
+        slot: &SlotContext,
+        supply: Option<f64>,
+        pieces: usize,
+    ) {
+        let (since, before) = *self.reviewed.get_or_insert((env.now(), pieces));
+        let span = env.now().since(since);
+        if span < REVIEW_GAP || self.need.turn >= TURNS_MAX {
+            return;
+        }
+        self.reviewed = Some((env.now(), pieces));
+        let (most, mut need) = (link_pieces_per_s(env), self.need);
+        if env.downlink().overrun_at().is_some_and(|at| at > since) {
+            cov_mark::hit!(custodian_slows_its_distributors);
+            let read = (INTAKE_SHARE * (pieces - before) as f64 / span.as_secs_f64()) as u32;
+            need.pieces_per_s = read.clamp(need.pieces_per_s.div_ceil(2), need.pieces_per_s);
+            self.steady_until = env.now() + NEED_REPEAT;
+        } else if env.now() >= self.steady_until {
+            need.pieces_per_s =
+                most.min(need.pieces_per_s.saturating_add(need.pieces_per_s.div_ceil(8)));
+            let measured = supply.map(|supply| (100.0 * supply) as u8);
+            let step = if need.supply == 100 { SUPPLY_STEP } else { SUPPLY_STEP / 3 };
+            need.supply =
+                measured.filter(|new| new.abs_diff(need.supply) > step).unwrap_or(need.supply);
+        }
+        if need != self.need {
+            self.need = Need { turn: need.turn + 1, ..need };
             self.tell_all(env, slot);
         }
     }
@@ -152,4 +182,9 @@ impl Intake {
         self.untold = env.view().peers(&slot.info.validators).collect();
         self.untold.shuffle(&mut env.rng);
     }
+}
+
+/// The pieces that this node's downlink has room for in a second.
+fn link_pieces_per_s(env: &Env) -> u32 {
+    ((INTAKE_SHARE * (env.link().down_bits_per_s / PIECE_LINK_BITS) as f64) as u32).max(1)
 }

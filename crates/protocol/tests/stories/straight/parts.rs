@@ -1,6 +1,6 @@
 //! One node among scripted peers, as a distributor and as a custodian.
 
-use larkspur_protocol::{Dropped, EventKind};
+use larkspur_protocol::{Dropped, EventKind, Input};
 use larkspur_wire::{Hop, Message, Need, Room, Seed, SlimPiece};
 
 use super::{BUILDER, NEEDED, NODES, kept, large_blob, population};
@@ -57,6 +57,46 @@ fn a_need_changes_only_what_its_sender_gets() {
         _ => None,
     });
     assert!(rooms.last() > Some(STRANDS), "the crawling custodian does not hold up the builder");
+}
+
+#[test]
+fn a_late_strand_waits_for_the_custodians_clock() {
+    let (mut net, fixtures) = lone(DISTRIBUTOR);
+    // Node 3 takes 40 strands in a second, and so does node 4, to which only half of them come.
+    for who in (0..NODES).filter(|&who| who != DISTRIBUTOR) {
+        let pieces_per_s = 40 * kept(&net.population, who).count() as u32;
+        let need = match who {
+            3 => Need { pieces_per_s, ..HUNGRY },
+            4 => Need { pieces_per_s, supply: 50, ..HUNGRY },
+            _ => Need { pieces_per_s: 0, ..HUNGRY },
+        };
+        net.say(who, DISTRIBUTOR, Message::Need(need));
+    }
+    for seed in fixtures.strands[40].seeds() {
+        net.say(BUILDER, DISTRIBUTOR, Message::Seed(Seed { slack_ms: 1, ..seed }));
+    }
+    for (span_ms, sent) in [(400, [0, 0]), (400, [0, 1]), (400, [1, 0])] {
+        net.run_for(ms(span_ms));
+        assert_eq!([3, 4].map(|who| strands_sent(&mut net, who)), sent);
+    }
+}
+
+#[test]
+fn an_overflowing_socket_slows_the_distributors_for_a_while() {
+    cov_mark::check!(custodian_slows_its_distributors);
+    let (mut net, fixtures) = lone(CUSTODIAN);
+    let lane = kept(&net.population, CUSTODIAN).lanes().next().unwrap();
+    for strand in &fixtures.strands[..40] {
+        if strand.index == 1 {
+            net.give(CUSTODIAN, Input::Overrun);
+        }
+        net.say(DISTRIBUTOR, CUSTODIAN, Message::Piece(strand.piece(lane, Hop::ToMate)));
+        net.run_for(ms(50));
+    }
+    let rate = |said| if let Message::Need(need) = said { Some(need.pieces_per_s) } else { None };
+    let rates = Vec::from_iter(net.mail(7).into_iter().filter_map(rate));
+    assert_eq!(rates[1], rates[0].div_ceil(2));
+    assert_eq!(rates.last(), rates.first());
 }
 
 #[test]
