@@ -10,7 +10,7 @@ import {Tree} from "./Tree.sol";
 library Payloads {
     uint256 private constant LISTING_BYTES = 112;
     uint256 private constant FIRST_SIBLING = LISTING_BYTES + 2;
-    uint256 private constant DEPTH_MAX = 11;
+    uint256 private constant DEPTH_MAX = 16;
     uint256 private constant CHUNK_BYTES = 128;
 
     /// Whether `proof` has a proof's form, which all other functions here assume. It never reverts.

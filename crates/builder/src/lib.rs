@@ -17,4 +17,4 @@ pub use self::offer_server::{
     TICKET_HEADER, YIELDS_HEADER, offer_url,
 };
 pub use self::own_blobs::{BlobRefusal, OwnBlobs, sealing_time};
-pub use self::queue::Queue;
+pub use self::queue::{Limits, Queue};

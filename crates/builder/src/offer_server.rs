@@ -31,7 +31,6 @@ use axum::http::{HeaderMap, StatusCode};
 use axum::response::IntoResponse;
 use axum::routing::put;
 use axum::{Extension, Router};
-use larkspur_grid::Side;
 use larkspur_http::http::{self, Caller, Problem};
 use larkspur_http::tls::SelfSigned;
 use larkspur_http::uploads::{Uploads, drain};
@@ -40,12 +39,12 @@ use larkspur_rollup::bundle::{Digest, Payload, Table, pack, payload_bytes_max};
 use larkspur_rollup::namespace::PutId;
 use larkspur_runtime::{steady_now, tasks};
 use larkspur_text::json::Hex;
-use larkspur_wire::{Decision, Keys, PublicKey, SecretKey, SlotInfo, Time, Timing};
+use larkspur_wire::{Decision, Keys, Network, PublicKey, SecretKey, SlotInfo, Time};
 use parking_lot::{Mutex, MutexGuard};
 
 use super::denial::{Fallback, Outcome, Outcomes};
 use super::offer::{Offer, Refusal, Sender, Standing};
-use super::queue::Queue;
+use super::queue::{BLOBS_MAX, Limits, Queue};
 use crate::offer::hash_payload;
 
 /// The header by which an offer names its slot.
@@ -61,6 +60,9 @@ pub const YIELDS_HEADER: &str = "larkspur-yields";
 /// The header of an answer for which [`Queue::never_fits`] holds.
 pub const NO_ROOM_HEADER: &str = "larkspur-no-room";
 
+/// The most of the longest payloads that may be on their way in at once.
+const UPLOADS_MAX: usize = 8;
+
 /// The gateways from which a builder takes offers.
 #[derive(Clone, Debug)]
 pub enum Gateways {
@@ -73,6 +75,7 @@ pub enum Gateways {
 /// A builder's offer port, and the queue of payloads behind it.
 #[derive(Debug)]
 pub struct OfferServer {
+    network: Network,
     /// The pass of each listed gateway, or under `None` that of anybody.
     passes: Mutex<HashMap<Option<PublicKey>, Pass>>,
     uploads: Uploads,
@@ -82,20 +85,31 @@ pub struct OfferServer {
 }
 
 impl OfferServer {
+    /// The least memory for payloads, in blobs: two that wait, and one on its way in, with short ones beside it.
+    pub const MEMORY_BLOBS_MIN: usize = 4;
+
     /// Starts to take offers at `address`, on a thread of its own. `seed` is the builder's key,
     /// and `fallback` is the largest blob that members can fetch whole before the deadline.
+    /// Payloads take at most `memory_bytes`, or by default 14 blobs.
     pub fn start(
         address: SocketAddr,
-        (side, timing): (Side, Timing),
+        (network, memory_bytes): (Network, Option<usize>),
         seed: &[u8; 32],
         gateways: Gateways,
         fallback: impl Into<Fallback>,
     ) -> io::Result<Arc<Self>> {
-        let uploads = Uploads::new(payload_bytes_max(side), 8);
+        let capacity = network.capacity();
+        let blobs =
+            memory_bytes.map_or(usize::MAX, |bytes| bytes / capacity).max(Self::MEMORY_BLOBS_MIN);
+        let queued = BLOBS_MAX.min(blobs - 2);
+        let uploads =
+            Uploads::new(payload_bytes_max(capacity), UPLOADS_MAX.min(blobs - queued - 1));
         let passes = Mutex::default();
-        let queue = Mutex::new(Queue::new(side, timing));
-        let outcomes = Mutex::new(Outcomes::new(SecretKey::from_seed(seed).public(), timing));
-        let server = Arc::new(Self { passes, uploads, queue, fallback: fallback.into(), outcomes });
+        let queue = Mutex::new(Queue::new(capacity, network.timing).within(queued * capacity));
+        let outcomes =
+            Mutex::new(Outcomes::new(SecretKey::from_seed(seed).public(), network.timing));
+        let server =
+            Arc::new(Self { network, passes, uploads, queue, fallback: fallback.into(), outcomes });
         server.set_gateways(gateways);
         let routes = Router::new().route("/offers/{client}/{digest}", put(offer));
         let (listener, tls) = (TcpListener::bind(address)?, SelfSigned::new(seed).acceptor());
@@ -120,6 +134,7 @@ impl OfferServer {
 
     /// Takes in the announcement of a slot, whose validators may hold less than those before.
     pub fn expect(&self, info: &SlotInfo) {
+        drop(self.queue_for(info));
         let mut outcomes = self.outcomes.lock();
         if outcomes.add_set(&info.validators) {
             self.limit_blobs(info.slot, &outcomes);
@@ -168,19 +183,20 @@ impl OfferServer {
         self.queue().blob_bytes_max()
     }
 
-    /// The blob of the slot that begins at `start`: a bundle of the payloads whose turn it is, laid
+    /// The blob of the slot of `info`: a bundle of the payloads whose turn it is, laid
     /// over the start of `filler`. With no payloads, a filler is left as it is.
-    pub fn next_blob(&self, start: Time, mut filler: Vec<u8>) -> Vec<u8> {
-        let payloads = self.queue().take(start, steady_now());
+    pub fn next_blob(&self, info: &SlotInfo, mut filler: Vec<u8>) -> Vec<u8> {
+        let payloads = self.queue_for(info).take(info.start, steady_now());
         if !payloads.is_empty() || filler.is_empty() {
             pack(&payloads, &mut filler);
         }
         filler
     }
 
-    /// A bundle for the slot that begins at `start`: the chain's `own` payload, and then those whose turn it is.
-    pub(crate) fn bundle_behind(&self, own: Payload, start: Time) -> Vec<u8> {
-        let (payloads, mut blob) = (self.queue().take_behind(own, start, steady_now()), Vec::new());
+    /// A bundle for the slot of `info`: the chain's `own` payload, and then those whose turn it is.
+    pub(crate) fn bundle_behind(&self, own: Payload, info: &SlotInfo) -> Vec<u8> {
+        let (payloads, mut blob) =
+            (self.queue_for(info).take_behind(own, info.start, steady_now()), Vec::new());
         pack(&payloads, &mut blob);
         blob
     }
@@ -192,6 +208,13 @@ impl OfferServer {
 
     fn queue(&self) -> MutexGuard<'_, Queue> {
         self.queue.lock()
+    }
+
+    /// The queue, which now keeps to the limits of the slot of `info`.
+    fn queue_for(&self, info: &SlotInfo) -> MutexGuard<'_, Queue> {
+        let mut queue = self.queue();
+        queue.keep_to(Limits::new(&self.network, &info.validators));
+        queue
     }
 
     /// Lets in the gateway that `caller` is, if this builder takes its offers.
@@ -266,7 +289,7 @@ mod tests {
     use larkspur_chain_view::testing;
     use larkspur_rollup::bundle::Payload;
     use larkspur_runtime::FEIGNED_SUSPENSION;
-    use larkspur_wire::{Identity, Network, Validator, ValidatorSet};
+    use larkspur_wire::{Identity, Validator, ValidatorSet};
 
     use super::*;
     use crate::offer_stands;
@@ -280,14 +303,9 @@ mod tests {
         let fallback_mib = |member_down_mbit| {
             let network = Network { member_down_mbit, ..Network::full_size([0; 32]) };
             let (address, fallback) = (([127, 0, 0, 1], 0).into(), Fallback::AsPublished(network));
-            let server = OfferServer::start(
-                address,
-                (network.side, network.timing),
-                &[1; 32],
-                Gateways::Any,
-                fallback,
-            )
-            .unwrap();
+            let server =
+                OfferServer::start(address, (network, None), &[1; 32], Gateways::Any, fallback)
+                    .unwrap();
             assert_eq!(server.blob_bytes_max(), 32 << 20);
             server.heed(&Decision { info: info.clone(), previous: None, accepted: None });
             server.blob_bytes_max() >> 20
@@ -303,7 +321,7 @@ mod tests {
             Arc::new(ValidatorSet::new(first_slot, (0..size).map(identity)).unwrap())
         });
         let network = Network { member_down_mbit: 250, ..Network::full_size([0; 32]) };
-        let (address, sizes) = (([127, 0, 0, 1], 0).into(), (network.side, network.timing));
+        let (address, sizes) = (([127, 0, 0, 1], 0).into(), (network, None));
         let server = OfferServer::start(
             address,
             sizes,
@@ -327,14 +345,19 @@ mod tests {
     #[test]
     fn an_offer_lapses_while_the_builder_is_suspended() {
         let address = ([127, 0, 0, 1], 0).into();
-        let server =
-            OfferServer::start(address, (Side::MIN, Timing::DEFAULT), &[1; 32], Gateways::Any, 0)
-                .unwrap();
+        let server = OfferServer::start(
+            address,
+            (Network::full_size([0; 32]), None),
+            &[1; 32],
+            Gateways::Any,
+            0,
+        )
+        .unwrap();
         let sender = Sender { gateway: Party::Key([2; 32]), client: 0 };
         let payload = Payload::new(vec![7; 100].into());
         let offer = Offer { sender, start: None, standing: Standing::default() };
         server.queue().offer(payload.digest, Some(payload), offer, steady_now()).unwrap();
         FEIGNED_SUSPENSION.set(offer_stands(<_>::default()));
-        assert!(server.next_blob(Time(0), Vec::new()).len() < 100);
+        assert!(server.next_blob(&testing::slot(0, Time(0)), Vec::new()).len() < 100);
     }
 }

@@ -105,7 +105,7 @@ impl OwnBlobs {
     /// The bundle to [give](Self::give) for the slot of `info`: the chain's `own` payload, and then as
     /// many of the offers as fit. No offer is used up for a slot that cannot take the bundle.
     pub async fn seal(&self, info: &SlotInfo, own: Payload) -> Result<Bytes, BlobRefusal> {
-        let (slot, start, digest) = (info.slot, info.start, own.digest);
+        let (slot, digest) = (info.slot, own.digest);
         self.reach(slot).await;
         let mut sealed = self.sealed.lock().await;
         if !self.turn.borrow().is_open_for(slot) {
@@ -118,8 +118,8 @@ impl OwnBlobs {
         if self.turn.borrow().given.is_some() {
             return Err(BlobRefusal::OtherBlob);
         }
-        let offers = self.offers.clone();
-        let packing = compute(offers.blob_bytes_max(), move || offers.bundle_behind(own, start));
+        let (offers, info) = (self.offers.clone(), info.clone());
+        let packing = compute(offers.blob_bytes_max(), move || offers.bundle_behind(own, &info));
         let bundle = Bytes::from(packing.await);
         *sealed = Some(Sealed { slot, own: digest, bundle: bundle.clone() });
         Ok(bundle)
@@ -134,24 +134,24 @@ impl OwnBlobs {
 #[cfg(test)]
 mod tests {
     use larkspur_grid::Side;
-    use larkspur_wire::SecretKey;
+    use larkspur_wire::{Network, SecretKey};
 
     use super::*;
     use crate::offer_server::Gateways;
+
+    const NETWORK: Network = Network { side: Side::MIN, ..Network::full_size([2; 32]) };
 
     #[tokio::test]
     #[ignore = "known bug deadline-4: a blob above the fallback size is signed"]
     async fn own_blob_keeps_to_the_fallback() {
         use larkspur_chain_view::testing;
-        use larkspur_wire::Network;
 
-        let (address, sizes) = (([127, 0, 0, 1], 0).into(), (Side::MIN, <_>::default()));
+        let (address, sizes) = (([127, 0, 0, 1], 0).into(), (NETWORK, None));
         let offers = OfferServer::start(address, sizes, &[1; 32], Gateways::Any, 1000).unwrap();
         offers.heed(&testing::decision(4, None, None));
         assert_eq!(offers.blob_bytes_max(), 1000);
         let blobs = OwnBlobs::new(Arc::new(SecretKey::from_seed(&[1; 32])), offers);
-        let network = Network { side: Side::MIN, ..Network::full_size([2; 32]) };
-        let context = testing::slot(5, <_>::default()).context(&network);
+        let context = testing::slot(5, <_>::default()).context(&NETWORK);
         blobs.open(5);
         let header = blobs.give(context, vec![1; 1001].into()).await;
         assert!(header.is_err(), "a blob above the fallback size is signed");
@@ -159,15 +159,11 @@ mod tests {
 
     #[tokio::test]
     async fn only_the_first_blob_of_the_open_slot_is_signed() {
-        let (address, sizes) = (([127, 0, 0, 1], 0).into(), (Side::MIN, <_>::default()));
+        let (address, sizes) = (([127, 0, 0, 1], 0).into(), (NETWORK, None));
         let offers = OfferServer::start(address, sizes, &[1; 32], Gateways::Any, 0).unwrap();
         let blobs = OwnBlobs::new(Arc::new(SecretKey::from_seed(&[1; 32])), offers);
-        let network = larkspur_wire::Network {
-            side: Side::MIN,
-            ..larkspur_wire::Network::full_size([2; 32])
-        };
         let context =
-            |slot| larkspur_chain_view::testing::slot(slot, <_>::default()).context(&network);
+            |slot| larkspur_chain_view::testing::slot(slot, <_>::default()).context(&NETWORK);
         let give = |slot, text: &'static str| blobs.give(context(slot), text.into());
         blobs.open(5);
         assert_eq!(give(4, "late").await, Err(BlobRefusal::Closed));

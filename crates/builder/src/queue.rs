@@ -17,24 +17,28 @@
 //!
 //! Invariants: a digest is queued once in each namespace, and at most `BLOBS_MAX` blobs' worth is waiting.
 
+mod limits;
 mod lines;
+mod link;
+mod stock;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
 use std::hash::Hash;
 use std::time::{Duration, Instant};
 
-use larkspur_grid::Side;
-use larkspur_http::Party;
-use larkspur_rollup::bundle::{ENTRIES_MAX, ENTRY_BYTES, HEAD_BYTES, Payload, charged_bytes};
+use larkspur_rollup::bundle::{ENTRY_BYTES, HEAD_BYTES, Payload, table_bytes};
 use larkspur_rollup::namespace::PutId;
 use larkspur_wire::{Time, Timing};
 
-use self::lines::{Lines, Link};
+pub use self::limits::Limits;
+use self::lines::Lines;
+use self::link::Link;
+use self::stock::{Backlogs, Stock, Waiting};
 use super::offer::{Offer, Refusal, Sender, offer_stands};
 
 /// How many full blobs may wait.
-const BLOBS_MAX: usize = 5;
+pub(crate) const BLOBS_MAX: usize = 5;
 /// How many blobs may come before a new payload. Later arrivals pass it, so behind more it would
 /// wait longer than a gateway's clients do by default.
 const BLOBS_AHEAD_MAX: usize = 2;
@@ -44,62 +48,21 @@ const LARGE_EVERY_MAX: u32 = 16;
 const OWN_PAYLOADS_SEEN: (usize, usize) = (3, 64);
 /// How long before its start a slot can be announced, and so be named by an offer.
 const NOTICE_MAX: Duration = Duration::from_secs(60);
-
-#[derive(Debug)]
-struct Waiting {
-    payload: Payload,
-    /// What it counts as, in bytes.
-    cost: usize,
-    serial: u64,
-    /// Its latest offer, but for the sender, who is the first.
-    offer: Offer,
-    offered: Instant,
-    /// On what terms each gateway offers it. None can change another's.
-    links: BTreeMap<Party, Link>,
-}
-
-impl Waiting {
-    /// What it takes of a blob.
-    fn bytes(&self) -> usize {
-        self.payload.packed_bytes()
-    }
-}
-
-/// What each client of each gateway has waiting.
-struct Backlogs(BTreeMap<Party, BTreeMap<u64, usize>>);
-
-impl Backlogs {
-    fn of<'a>(payloads: impl IntoIterator<Item = &'a Waiting>) -> Self {
-        let mut all = BTreeMap::<_, BTreeMap<_, _>>::new();
-        for Waiting { offer: Offer { sender, .. }, cost, .. } in payloads {
-            *all.entry(sender.gateway).or_default().entry(sender.client).or_default() += cost;
-        }
-        Self(all)
-    }
-
-    /// What the gateway of `sender` has waiting, and what that client has.
-    fn own(&self, sender: Sender) -> (usize, usize) {
-        let Some(clients) = self.0.get(&sender.gateway) else { return (0, 0) };
-        (clients.values().sum(), clients.get(&sender.client).copied().unwrap_or(0))
-    }
-
-    /// What each other gateway has waiting, and each other client of the gateway of `sender`.
-    fn rivals(&self, sender: Sender) -> [Vec<usize>; 2] {
-        let gateways = self.0.iter().filter(|(key, _)| **key != sender.gateway);
-        let clients = self.0.get(&sender.gateway).into_iter().flatten();
-        let clients = clients.filter(|(key, _)| **key != sender.client).map(|(_, bytes)| *bytes);
-        [gateways.map(|(_, clients)| clients.values().sum()).collect(), clients.collect()]
-    }
-}
+/// The least time between two searches for lapsed offers, which go through all that wait.
+const SWEEP_EVERY: Duration = Duration::from_millis(250);
 
 /// The payloads that wait for a blob.
 #[derive(Debug)]
 pub struct Queue {
-    side: Side,
+    limits: Limits,
+    /// The most that may wait.
+    cost_max: usize,
     timing: Timing,
-    /// The most bytes that each of the next blobs may have.
-    next_blobs: [usize; BLOBS_AHEAD_MAX],
-    waiting: HashMap<PutId, Waiting>,
+    /// How many of the next blobs are kept small, and to how many bytes.
+    small: (usize, usize),
+    waiting: Stock,
+    /// When lapsed offers were last dropped.
+    swept: Option<Instant>,
     serials: u64,
     /// The start of the last slot that this builder has made a blob for.
     last_start: Option<Time>,
@@ -114,15 +77,16 @@ pub struct Queue {
 }
 
 impl Queue {
-    /// An empty queue for blobs of a grid with this `side`, on a chain with this `timing`.
-    pub fn new(side: Side, timing: Timing) -> Self {
+    /// An empty queue for blobs of up to `capacity`, on a chain with this `timing`.
+    pub fn new(capacity: usize, timing: Timing) -> Self {
         let (waiting, serials, follows, leads, taken) = Default::default();
-        let next_blobs = [side.capacity_bytes(); BLOBS_AHEAD_MAX];
         Self {
-            side,
+            limits: Limits { bytes: capacity, has_pages: true },
+            cost_max: BLOBS_MAX * capacity,
             timing,
-            next_blobs,
+            small: (0, 0),
             waiting,
+            swept: None,
             serials,
             last_start: None,
             own_bytes: VecDeque::new(),
@@ -132,16 +96,30 @@ impl Queue {
         }
     }
 
+    /// Lets no more than so many `bytes` wait.
+    pub fn within(self, bytes: usize) -> Self {
+        Self { cost_max: self.cost_max.min(bytes), ..self }
+    }
+
+    /// Keeps blobs to these `limits` from now on.
+    pub fn keep_to(&mut self, limits: Limits) {
+        self.limits = limits;
+    }
+
     /// Limits the next `blobs` blobs to `bytes` each, until this is called again.
     pub fn keep_small(&mut self, blobs: usize, bytes: usize) {
-        let full = self.side.capacity_bytes();
-        let small = bytes.clamp(HEAD_BYTES, full);
-        self.next_blobs = std::array::from_fn(|blob| if blob < blobs { small } else { full });
+        self.small = (blobs, bytes);
+    }
+
+    /// The most bytes that each of the next blobs may have.
+    fn next_blobs(&self) -> [usize; BLOBS_AHEAD_MAX] {
+        let ((blobs, bytes), full) = (self.small, self.limits.bytes);
+        std::array::from_fn(|blob| if blob < blobs { bytes.clamp(HEAD_BYTES, full) } else { full })
     }
 
     /// The most bytes that the next blob may have.
     pub fn blob_bytes_max(&self) -> usize {
-        self.next_blobs[0]
+        self.next_blobs()[0]
     }
 
     /// The bytes that are waiting.
@@ -167,68 +145,59 @@ impl Queue {
             return Ok(());
         }
         let link = Link::new(id, &offer);
-        if let Some(waiting) = self.waiting.get_mut(&id) {
+        if let Some(mut waiting) = self.waiting.remove(id) {
             (waiting.offered, waiting.offer.start) = (now, waiting.offer.start.max(offer.start));
             if waiting.offer.sender.gateway == offer.sender.gateway {
                 waiting.offer.standing = offer.standing;
             }
             waiting.links.entry(offer.sender.gateway).or_insert(link).renew(link);
+            self.waiting.insert(waiting);
             return Ok(());
         }
         let payload = upload.ok_or(Refusal::Unknown)?;
-        if self.next_blobs.iter().all(|room| HEAD_BYTES + payload.packed_bytes() > *room) {
+        if self.next_blobs().iter().all(|room| HEAD_BYTES + payload.packed_bytes() > *room) {
             return Err(Refusal::TooLarge);
         }
-        self.drop_lapsed(now);
-        let (cost, room) =
-            (charged_bytes(self.side, payload.bytes.len()), self.next_blobs.iter().sum());
-        let mut total = self.waiting.values().map(|waiting| waiting.cost).sum::<usize>();
-        if total > room && self.bytes_before(&offer) > room {
+        if self.swept.is_none_or(|swept| now >= swept + SWEEP_EVERY) {
+            self.drop_lapsed(now);
+        }
+        let (cost, room) = (self.limits.cost(payload.bytes.len()), self.next_blobs().iter().sum());
+        if self.waiting.cost() > room && self.bytes_before(&offer) > room {
             cov_mark::hit!(offer_is_hopeless);
             return Err(Refusal::Full);
         }
         self.serials += 1;
         let (serial, links) = (self.serials, BTreeMap::from([(offer.sender.gateway, link)]));
-        self.waiting.insert(id, Waiting { payload, cost, serial, offer, offered: now, links });
-        total += cost;
-        while total > BLOBS_MAX * self.side.capacity_bytes() {
+        self.waiting.insert(Waiting { payload, cost, serial, offer, offered: now, links });
+        while self.waiting.cost() > self.cost_max {
             cov_mark::hit!(offers_outgrow_the_queue);
-            total -= self.evict().cost;
+            self.waiting.evict();
         }
-        self.waiting.contains_key(&id).then_some(()).ok_or(Refusal::Full)
+        self.waiting.get(id).map(drop).ok_or(Refusal::Full)
     }
 
     /// Drops the payloads whose offers have not been renewed. One for a slot that is yet to come stays longer.
     fn drop_lapsed(&mut self, now: Instant) {
-        self.waiting.retain(|_, Waiting { offer, offered, .. }| {
+        let lapsed = self.waiting.values().filter(|Waiting { offer, offered, .. }| {
             let notice = if offer.start > self.last_start { NOTICE_MAX } else { Duration::ZERO };
-            now < *offered + notice + offer_stands(self.timing)
+            now >= *offered + notice + offer_stands(self.timing)
         });
-    }
-
-    /// Takes out the busiest sender's payload that is farthest back in line, or else its newest.
-    fn evict(&mut self) -> Waiting {
-        let backlogs = Backlogs::of(self.waiting.values());
-        let last = self.waiting.values().max_by_key(|Waiting { offer, serial, .. }| {
-            (backlogs.own(offer.sender), offer.standing.ticket, *serial)
-        });
-        let id = last.expect("the queue is full").payload.id();
-        self.waiting.remove(&id).expect("it is waiting")
+        for id in Vec::from_iter(lapsed.map(|waiting| waiting.payload.id())) {
+            self.waiting.remove(id);
+        }
+        self.swept = Some(now);
     }
 
     /// Takes the payloads of the slot that begins at `start`, in order of arrival, but none before one that it follows.
     pub fn take(&mut self, start: Time, now: Instant) -> Vec<Payload> {
         self.note_own_bytes(0);
-        self.take_entries(start, now, ENTRIES_MAX)
+        self.take_entries(start, now, None)
     }
 
     /// The same for a blob that begins with the chain's `own` payload. The others share what it leaves.
     pub fn take_behind(&mut self, own: Payload, start: Time, now: Instant) -> Vec<Payload> {
         self.note_own_bytes(own.packed_bytes());
-        let whole = self.next_blobs[0];
-        self.next_blobs[0] = whole.saturating_sub(own.packed_bytes()).max(HEAD_BYTES);
-        let others = self.take_entries(start, now, ENTRIES_MAX - 1);
-        self.next_blobs[0] = whole;
+        let others = self.take_entries(start, now, Some(&own));
         [own].into_iter().chain(others).collect()
     }
 
@@ -239,23 +208,25 @@ impl Queue {
 
     /// Whether the waiting payload `id` is large, and no recent blob had room for it beside the chain's own.
     pub fn never_fits(&self, id: PutId) -> bool {
-        let Some(Waiting { payload, .. }) = self.waiting.get(&id) else { return false };
-        let (bytes, room) = (payload.packed_bytes(), self.side.capacity_bytes() - HEAD_BYTES);
+        let Some(Waiting { payload, .. }) = self.waiting.get(id) else { return false };
+        let (bytes, room) = (payload.packed_bytes(), self.limits.bytes - HEAD_BYTES);
         bytes > room / 2
             && self.own_bytes.len() >= OWN_PAYLOADS_SEEN.0
             && self.own_bytes.iter().all(|own| own + bytes > room)
     }
 
-    fn take_entries(&mut self, start: Time, now: Instant, entries_max: usize) -> Vec<Payload> {
+    fn take_entries(&mut self, start: Time, now: Instant, own: Option<&Payload>) -> Vec<Payload> {
         self.drop_lapsed(now);
         self.taken.retain(|_, (taken, _)| start.since(*taken) < offer_stands(self.timing));
         self.leads.retain(|(led, ..)| start.since(*led) < self.timing.slot() * LARGE_EVERY_MAX);
-        let room = self.blob_bytes_max() - HEAD_BYTES;
-        self.last_start = Some(start);
-        let lines = Lines::new(self.fitting(), start, self.timing);
+        let room = (self.blob_bytes_max() - HEAD_BYTES)
+            .saturating_sub(own.map_or(0, Payload::packed_bytes));
+        (self.last_start, self.swept) = (Some(start), None);
+        // While blobs are kept small, the payloads that do not fit hold up nobody.
+        let fitting = || self.waiting.values().filter(|waiting| waiting.bytes() <= room);
+        let lines = Lines::new(fitting(), start, self.timing);
         let rank = |waiting: &Waiting| lines.rank(waiting.payload.id());
-        let (mut large, mut small): (Vec<_>, Vec<_>) = self
-            .fitting()
+        let (mut large, mut small): (Vec<_>, Vec<_>) = fitting()
             .filter(|waiting| rank(waiting).is_some())
             .partition(|waiting| waiting.bytes() > room / 2);
         // Only the first of a line can lead a blob.
@@ -264,7 +235,7 @@ impl Queue {
             .iter()
             .copied()
             .filter(|waiting| waiting.bytes() > room / 8 && lines.is_first(waiting));
-        let lead = self.large_lead(start, &large, &small).or_else(|| {
+        let lead = self.large_lead((start, room), &large, &small).or_else(|| {
             long.min_by_key(|waiting| {
                 (
                     self.last_lead(0, |sender| sender == waiting.offer.sender),
@@ -279,9 +250,11 @@ impl Queue {
         let served = HashSet::<_>::from_iter(self.taken.values().map(|(_, sender)| *sender));
         // Each sort is stable, so the one before breaks its ties. A busy client's payloads all become urgent, so that counts for nothing.
         small.retain(|waiting| lead.is_none_or(|lead| lead.serial != waiting.serial));
-        small.sort_by_key(|waiting| (served.contains(&waiting.offer.sender), rank(waiting)));
+        small.sort_by_cached_key(|waiting| (served.contains(&waiting.offer.sender), rank(waiting)));
         let mut turns = by_bytes_before(lead.into_iter().chain(small), |sender| sender);
-        turns.sort_by_key(|waiting| !(waiting.offer.standing.is_urgent && is_modest(waiting)));
+        turns.sort_by_cached_key(|waiting| {
+            !(waiting.offer.standing.is_urgent && is_modest(waiting))
+        });
         let turns = by_bytes_before(turns, |sender| sender.gateway);
         let (mut lane, mut left, mut chosen) = (room / 2, room, BTreeMap::new());
         let modest = turns
@@ -290,7 +263,12 @@ impl Queue {
         let (mut markers, mut in_order) = (HashSet::new(), HashSet::new());
         for waiting in lead.iter().chain(modest).chain(&turns) {
             let marker = waiting.payload.namespace.filter(|namespace| !markers.contains(namespace));
-            if chosen.len() + markers.len() + usize::from(marker.is_some()) < entries_max
+            let payloads = chosen.len() + 1 + usize::from(own.is_some());
+            let namespaces = markers.len() + usize::from(marker.is_some());
+            // A table with pages is longer than its entries alone.
+            let plain_bytes = HEAD_BYTES + ENTRY_BYTES * (payloads + namespaces);
+            if self.limits.allow(payloads, namespaces)
+                && waiting.bytes() + table_bytes(payloads, namespaces) <= left + plain_bytes
                 && !chosen.contains_key(&rank(waiting))
                 && lines.may_follow(waiting, |rank| chosen.contains_key(&rank), &mut in_order)
                 && take_from(&mut left, waiting.bytes())
@@ -301,7 +279,7 @@ impl Queue {
         }
 
         self.leads.extend(lead.map(|lead| (start, lead.offer.sender, lead.bytes())));
-        let chosen = Vec::from_iter(chosen.values().filter_map(|id| self.waiting.remove(id)));
+        let chosen = Vec::from_iter(chosen.values().filter_map(|id| self.waiting.remove(*id)));
         self.taken
             .extend(chosen.iter().map(|taken| (taken.payload.id(), (start, taken.offer.sender))));
         self.follow(
@@ -311,15 +289,14 @@ impl Queue {
         chosen.into_iter().map(|taken| taken.payload).collect()
     }
 
-    /// The one of the `large` payloads that goes into the slot at `start`, where the `small` ones wait too.
+    /// The one of the `large` payloads that goes into the `room` of the slot at `start`, where the `small` ones wait too.
     fn large_lead<'a>(
         &self,
-        start: Time,
+        (start, room): (Time, usize),
         large: &[&'a Waiting],
         small: &[&Waiting],
     ) -> Option<&'a Waiting> {
-        let (room, slot) =
-            (self.blob_bytes_max() - HEAD_BYTES, start.0 / self.timing.slot().as_micros() as u64);
+        let slot = start.0 / self.timing.slot().as_micros() as u64;
         let (backlogs, small_bytes) = (
             Backlogs::of(small.iter().copied()),
             small.iter().map(|waiting| waiting.bytes()).sum::<usize>(),
@@ -363,13 +340,6 @@ impl Queue {
         })
     }
 
-    /// The payloads that the next blob could take. While blobs are kept small, the others hold up nobody.
-    fn fitting(&self) -> impl Iterator<Item = &Waiting> {
-        self.waiting
-            .values()
-            .filter(|waiting| HEAD_BYTES + waiting.bytes() <= self.blob_bytes_max())
-    }
-
     /// The start of the last slot that a payload of over `bytes` has led, whose sender `is_meant`.
     fn last_lead(&self, bytes: usize, is_meant: impl Fn(Sender) -> bool) -> Time {
         let last =
@@ -379,20 +349,16 @@ impl Queue {
 
     /// What comes before the payload of a new `offer`: its sender's backlog, but for what has a later
     /// ticket, and as much again from each rival.
-    fn bytes_before(&self, Offer { sender, standing, .. }: &Offer) -> usize {
-        let (backlogs, modest) = (Backlogs::of(self.fitting()), self.blob_bytes_max() / 4);
+    fn bytes_before(&mut self, Offer { sender, standing, .. }: &Offer) -> usize {
+        let (blob_bytes, modest) = (self.blob_bytes_max(), self.blob_bytes_max() / 4);
+        let (backlogs, own) = self.waiting.fitting(blob_bytes, (*sender, standing.ticket));
         let with = |own: usize, rivals: Vec<usize>| {
             own + rivals.iter().map(|bytes| own.min(*bytes)).sum::<usize>()
         };
         let [gateways, clients] = backlogs.rivals(*sender);
-        let is_earlier = |Waiting { offer, .. }: &&Waiting| {
-            offer.sender == *sender
-                && (standing.ticket.is_none() || offer.standing.ticket < standing.ticket)
-        };
-        let own: usize = self.fitting().filter(is_earlier).map(|waiting| waiting.cost).sum();
-        let lane = backlogs.0.values().flat_map(BTreeMap::values).filter(|bytes| **bytes < modest);
+        let lane = backlogs.of_clients().filter(|bytes| *bytes < modest);
         let by_lane = if own < modest {
-            2 * lane.map(|bytes| own.min(*bytes)).sum::<usize>()
+            2 * lane.map(|bytes| own.min(bytes)).sum::<usize>()
         } else {
             usize::MAX
         };

@@ -7,6 +7,7 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use bytes::Bytes;
+use larkspur_grid::BLOB_BYTES_MAX;
 use larkspur_rollup::bundle::Digest;
 use larkspur_rollup::commitment::Commitment;
 use larkspur_rollup::namespace::Namespace;
@@ -14,7 +15,7 @@ use larkspur_rollup::proof::Trusted;
 
 use crate::error::ClientError;
 use crate::follow::Following;
-use crate::gateway::{ANSWER_BYTES_MAX, Gateway, PROOF_BYTES_MAX};
+use crate::gateway::{Gateway, PROOF_BYTES_MAX};
 use crate::race::{Progress, Race};
 use crate::verify::{self, Unproven, Verified};
 
@@ -64,9 +65,13 @@ impl Gateways {
     /// The payload that `commitment` names, checked against its digest.
     pub fn get(&self, commitment: &Commitment) -> Result<Bytes, ClientError> {
         let path = format!("/get/{commitment}");
+        let bytes_max = match commitment {
+            Commitment::Generic(place, _) => place.bytes().len().min(BLOB_BYTES_MAX),
+            Commitment::Keccak(_) => BLOB_BYTES_MAX,
+        };
         self.ask(
             READ_PATIENCE,
-            move |gateway, progress| gateway.download(&path, ANSWER_BYTES_MAX, progress),
+            move |gateway, progress| gateway.download(&path, bytes_max, progress),
             |gateway, bytes| {
                 (Digest::of(&bytes) == commitment.digest())
                     .then_some(bytes)

@@ -9,8 +9,8 @@ use larkspur_wire::HeaderId;
 use reqwest::blocking::Response;
 use serde::Deserialize;
 
-/// The longest line that is read. A full table's commitments take 350 kB.
-const LINE_BYTES_MAX: u64 = 1 << 20;
+/// The longest line that is read. A full table's commitments take 11 MB.
+const LINE_BYTES_MAX: u64 = 16 << 20;
 /// How long a stream may go without a slot. Its gateway may have lost the chain, and still answer.
 const QUIET_MAX: Duration = Duration::from_secs(60);
 

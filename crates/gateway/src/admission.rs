@@ -8,10 +8,9 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
-use larkspur_grid::Side;
 use larkspur_http::Party;
 use larkspur_http::ration::{Claim, Ration};
-use larkspur_rollup::bundle::charged_bytes;
+use larkspur_rollup::bundle::{ENTRY_BYTES, PLAIN_ENTRIES_MAX};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
@@ -26,6 +25,10 @@ pub(crate) const STUCK_SLOTS: u32 = 3;
 
 /// One in so many bytes of a blob is kept for short puts, which fit beside the large ones that wait.
 const RESERVE_ONE_IN: usize = 8;
+/// The least that an ordinary put counts as, for the memory of its connection.
+const ORDINARY_BYTES_MIN: usize = 16 << 10;
+/// The least that a durable put counts as, for the memory of its job.
+const DURABLE_BYTES_MIN: usize = 1 << 10;
 
 /// Whoever calls a gateway.
 #[derive(Clone, Debug)]
@@ -54,7 +57,8 @@ impl Client {
 /// The puts that are waiting at one gateway.
 #[derive(Debug)]
 pub(super) struct Admission {
-    side: Side,
+    /// The length of the longest blob that there is memory for.
+    blob_bytes: usize,
     /// The length of a slot.
     slot: Duration,
     /// How long a put may take before the client is told to try elsewhere.
@@ -71,15 +75,15 @@ pub(super) struct Admission {
 }
 
 impl Admission {
-    pub fn new(side: Side, slot: Duration, patience: Duration, memory: &Memory) -> Self {
+    pub fn new(slot: Duration, patience: Duration, memory: &Memory) -> Self {
         assert!(patience >= 2 * slot, "a put needs a slot to wait for and a slot to be in");
         // Busy clients leave the last of these blobs to a quiet one. One alone gets a third of them.
         let blobs = (patience.as_millis() / slot.as_millis() + 1) as usize;
-        let reserve = side.capacity_bytes() / RESERVE_ONE_IN;
-        let bytes = Ration::new("puts", blobs * side.capacity_bytes() + reserve, 0.5)
+        let reserve = memory.blob_bytes / RESERVE_ONE_IN;
+        let bytes = Ration::new("puts", blobs * memory.blob_bytes + reserve, 0.5)
             .within(Some(memory.puts.clone()));
         Self {
-            side,
+            blob_bytes: memory.blob_bytes,
             slot,
             patience,
             pseudonyms: RandomState::new(),
@@ -101,7 +105,7 @@ impl Admission {
     /// Takes on a put of `bytes`, for as long as the result is kept.
     pub fn admit(&self, client: &Client, bytes: usize) -> Result<Claim, PutRefusal> {
         let room = self.find_room(client.id(), bytes)?;
-        self.store_pace.note_taken_on(bytes.min(self.side.capacity_bytes()), self.patience);
+        self.store_pace.note_taken_on(bytes.min(self.blob_bytes), self.patience);
         Ok(room)
     }
 
@@ -113,19 +117,21 @@ impl Admission {
             cov_mark::hit!(gateway_is_stuck);
             return Err(PutRefusal::Stuck);
         }
-        self.claim(party, bytes)
+        self.claim(party, bytes, ORDINARY_BYTES_MIN)
     }
 
     /// Takes on a durable put of `bytes`. It waits out any outage, so it has a share apart from its
     /// client's ordinary puts, and is taken on even if those are stuck.
     pub fn admit_durable(&self, client: ClientId, bytes: usize) -> Result<Claim, PutRefusal> {
-        self.claim(Party::Client(!self.pseudonym_of(client)), bytes)
+        self.claim(Party::Client(!self.pseudonym_of(client)), bytes, DURABLE_BYTES_MIN)
     }
 
-    fn claim(&self, party: Party, bytes: usize) -> Result<Claim, PutRefusal> {
+    fn claim(&self, party: Party, bytes: usize, least: usize) -> Result<Claim, PutRefusal> {
         // If only two such payloads fit a blob, each uses up half of one.
-        let blob_bytes = self.side.capacity_bytes();
-        let bytes = blob_bytes / (blob_bytes / charged_bytes(self.side, bytes));
+        let blob_bytes = self.blob_bytes;
+        let charged =
+            (ENTRY_BYTES + bytes).clamp(least.min(blob_bytes / PLAIN_ENTRIES_MAX), blob_bytes);
+        let bytes = blob_bytes / (blob_bytes / charged);
         self.bytes
             .try_claim_sparing(party, bytes, blob_bytes / RESERVE_ONE_IN)
             .ok_or(PutRefusal::Overloaded)

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use larkspur_chain_view::state::NodeState;
 use larkspur_http::ration::Ration;
-use larkspur_rollup::bundle::payload_bytes_max;
+use larkspur_rollup::bundle::{PAYLOADS_MAX, payload_bytes_max};
 use larkspur_runtime::watch;
 use larkspur_wire::{Network, SlotInfo, Time};
 use parking_lot::Mutex;
@@ -27,7 +27,7 @@ use crate::retrieval::wanted::Wanted;
 use crate::sight::Sight;
 
 /// How many ordinary puts may be unsettled. One whose client has hung up counts until its window is decided.
-const UNSETTLED_MAX: usize = 50_000;
+const UNSETTLED_MAX: usize = 2 * PAYLOADS_MAX;
 
 /// How far a gateway has got with what earlier runs have left.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -90,16 +90,28 @@ impl Gateway {
         wanted: impl Into<Wanted>,
         patience: Duration,
     ) -> Self {
+        let memory = Memory::new(&network, patience, None);
+        Self::within(memory, ledger, builders, clock, wanted, patience)
+    }
+
+    /// The same in so much `memory`.
+    pub fn within(
+        memory: Memory,
+        ledger: Ledger,
+        builders: Arc<dyn Builders>,
+        clock: Clock,
+        wanted: impl Into<Wanted>,
+        patience: Duration,
+    ) -> Self {
+        let network = ledger.archive.network;
         let (state, ledger) = (ledger.state.clone(), Arc::new(ledger.with_key(builders.key())));
         let keeper = Arc::new(Keeper::new(ledger.clone(), wanted.into(), clock.clone()));
-        let (side, slot) = (network.side, network.timing.slot());
-        let memory = Memory::new(side, slot, patience);
         Self {
             network,
             state,
             started: (clock(), Instant::now()),
-            finder: Finder::new(ledger.clone(), keeper.clone(), clock.clone(), memory.gets.clone()),
-            admission: Admission::new(side, slot, patience, &memory),
+            finder: Finder::new(ledger.clone(), keeper.clone(), clock.clone(), &memory),
+            admission: Admission::new(network.timing.slot(), patience, &memory),
             sight: Sight::new(ledger.clone(), keeper.clone(), clock.clone(), patience),
             log: Log::new(ledger.clone(), builders.key()),
             spools: Spools::new(ledger.clone()),
@@ -121,9 +133,14 @@ impl Gateway {
         }
     }
 
-    /// The length of the longest payload.
+    /// The length of the longest payload that this gateway takes.
     pub fn payload_bytes_max(&self) -> usize {
-        payload_bytes_max(self.network.side)
+        payload_bytes_max(self.memory.blob_bytes)
+    }
+
+    /// The length of the payload that fills a blob.
+    pub(crate) fn filling_bytes(&self) -> usize {
+        payload_bytes_max(self.network.capacity())
     }
 
     /// Waits until the start has reached `stage`.

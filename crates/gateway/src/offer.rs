@@ -333,11 +333,7 @@ impl OfferPorts {
 
     /// Has it follow the timing of `network`, and take uploads of up to a sixteenth of its blobs for short.
     pub fn for_network(self, network: &Network) -> Self {
-        Self {
-            window: self.window.max(network.side.capacity_bytes() / 16),
-            timing: network.timing,
-            ..self
-        }
+        Self { window: self.window.max(network.capacity() / 16), timing: network.timing, ..self }
     }
 
     /// Records that a payload could not be offered, and warns once of each cause in an outage.

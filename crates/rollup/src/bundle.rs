@@ -1,51 +1,37 @@
 //! The layout of many clients' payloads in one blob.
 //!
-//! A *bundle* describes itself, so that anybody who can read a blob can find every payload in it:
-//!
-//! | Bytes | Content |
-//! |---|---|
-//! | 8 | `LARKSPR` and the version, 1 |
-//! | 4 | the number of payloads, little-endian |
-//! | 36 each | a payload's Keccak-256 and its length |
-//! | the rest | the payloads in that order, then anything |
-//!
-//! An entry of length 0 whose digest is a [marker](Namespace::marker) puts the entries after it, up to
-//! the next empty one, into that namespace. A reader that knows no namespaces still finds every payload.
+//! A *bundle* starts with a [`Table`] of each payload's Keccak-256 and place, so that anybody who can read
+//! a blob can find every payload in it. The payloads of one [`Namespace`] lie together, in a *run*
+//! that the table marks.
 //!
 //! The table is only the builder's claim. Whoever uses it checks the bytes against their digest.
 
-use std::collections::HashSet;
-use std::ops::Range;
+mod format;
+mod table;
 
-use bytes::{Buf, BufMut, Bytes};
-use larkspur_grid::Side;
+use bytes::{BufMut, Bytes};
 
+use self::format::Form;
+pub use self::format::{
+    ENTRY_BYTES, HEAD_BYTES, PAYLOADS_MAX, PLAIN_ENTRIES_MAX, RUNS_MAX, TABLE_BYTES_MAX,
+};
+pub use self::table::Table;
 pub use crate::digest::Digest;
 use crate::namespace::{Namespace, PutId};
 
-const MAGIC: [u8; 8] = *b"LARKSPR\x01";
-/// The bytes of a bundle before its first entry.
-pub const HEAD_BYTES: usize = MAGIC.len() + 4;
-/// The bytes of one entry of the table.
-pub const ENTRY_BYTES: usize = 32 + 4;
-/// The most payloads in a bundle. The limit keeps the table within the first column of a full grid,
-/// and an hour of tables within 50 MB of a gateway's memory.
-pub const ENTRIES_MAX: usize = 2048;
-
-/// The length of the longest payload: a whole blob, less a table with one entry.
-pub fn payload_bytes_max(side: Side) -> usize {
-    side.capacity_bytes() - HEAD_BYTES - ENTRY_BYTES
+/// The length of the longest payload in blobs of this `capacity`: all but a table with one entry.
+pub fn payload_bytes_max(capacity: usize) -> usize {
+    capacity - HEAD_BYTES - ENTRY_BYTES
 }
 
-/// What a payload of `bytes` counts as when a blob is shared out. An entry in the table is scarce
-/// too, so the smallest payload costs an entry's share of the blob.
-pub fn charged_bytes(side: Side, bytes: usize) -> usize {
-    (ENTRY_BYTES + bytes).clamp(side.capacity_bytes() / ENTRIES_MAX, side.capacity_bytes())
+/// The length of the table of so many `payloads`, in so many `namespaces`.
+pub fn table_bytes(payloads: usize, namespaces: usize) -> usize {
+    Form::holding(payloads, namespaces).bytes()
 }
 
 /// Whether `blob` starts with a table.
 pub fn is_bundle(blob: &[u8]) -> bool {
-    Table::count(blob).is_some()
+    Form::read(blob).is_some()
 }
 
 /// A client's bytes, with their digest.
@@ -70,102 +56,32 @@ impl Payload {
         PutId { digest: self.digest, namespace: self.namespace }
     }
 
-    /// The most that it adds to a bundle: its bytes, its entry, and a marker.
+    /// The most that it adds to a bundle with a plain table: its bytes, its entry, and a marker.
     pub fn packed_bytes(&self) -> usize {
         self.bytes.len() + ENTRY_BYTES * (1 + usize::from(self.namespace.is_some()))
     }
 }
 
 /// Writes a bundle over the start of `blob`, which grows if it has to. Each namespace gets one run, in
-/// which its payloads keep their order.
+/// which its payloads keep their order. The table is paged only if a plain one cannot hold them.
 pub fn pack(payloads: &[Payload], blob: &mut Vec<u8>) {
     let mut payloads = Vec::from_iter(payloads);
     payloads.sort_by_key(|payload| payload.namespace);
-    let mut entries = Vec::new();
+    let (mut entries, mut runs, mut end) = (Vec::new(), Vec::new(), 0);
     for run in payloads.chunk_by(|one, next| one.namespace == next.namespace) {
-        entries.extend(run[0].namespace.map(|namespace| (namespace.marker(), &[][..])));
-        entries.extend(run.iter().map(|payload| (payload.digest, &payload.bytes[..])));
+        runs.extend(run[0].namespace.map(|namespace| (namespace.marker(), end)));
+        for Payload { digest, bytes, .. } in run {
+            entries.push((*digest, end..end + bytes.len()));
+            end += bytes.len();
+        }
     }
-    let lengths = entries.iter().map(|(_, bytes)| ENTRY_BYTES + bytes.len());
-    blob.resize(blob.len().max(HEAD_BYTES + lengths.sum::<usize>()), 0);
-    let mut out = &mut blob[..];
-    out.put_slice(&MAGIC);
-    out.put_u32_le(entries.len() as u32);
-    for (digest, bytes) in &entries {
-        out.put_slice(&digest.0);
-        out.put_u32_le(bytes.len() as u32);
-    }
-    entries.iter().for_each(|(_, bytes)| out.put_slice(bytes));
-}
-
-/// What a blob says that it holds.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Table {
-    /// Each payload's digest and its bytes in the blob, sorted by digest.
-    entries: Vec<(Digest, Range<u32>)>,
-}
-
-impl Table {
-    /// How much of a blob [`Table::parse`] needs, given its start.
-    pub fn bytes_needed(start: &[u8]) -> usize {
-        Self::count(start).map_or(0, |count| HEAD_BYTES + count * ENTRY_BYTES)
-    }
-
-    /// Reads the table from the start of a blob of `blob_bytes`. A blob that is not a bundle holds
-    /// nothing, and only the first entry for a digest counts.
-    pub fn parse(start: &[u8], blob_bytes: usize) -> Self {
-        let mut entries = Vec::from_iter(Self::in_order(start, blob_bytes));
-        entries.sort_by_key(|(digest, _)| *digest);
-        entries.dedup_by_key(|(digest, _)| *digest);
-        Self { entries }
-    }
-
-    /// Where in the blob the payload with this digest is said to be.
-    pub fn find(&self, digest: Digest) -> Option<Range<u64>> {
-        let index = self.entries.binary_search_by_key(&digest, |(digest, _)| *digest).ok()?;
-        let Range { start, end } = self.entries[index].1;
-        Some(start.into()..end.into())
-    }
-
-    /// Each payload that is listed, with where in the blob it is said to be.
-    pub fn entries(&self) -> impl Iterator<Item = (Digest, Range<usize>)> {
-        self.entries
-            .iter()
-            .map(|(digest, bytes)| (*digest, bytes.start as usize..bytes.end as usize))
-    }
-
-    /// The digests that a blob lists in `namespace`, each once and in the table's order. The arguments
-    /// are those of [`Table::parse`], and [`Table::find`] gives the places, none of which is empty.
-    pub fn digests_in(namespace: Namespace, start: &[u8], blob_bytes: usize) -> Vec<Digest> {
-        let (marker, mut is_inside, mut spent) = (namespace.marker(), false, HashSet::new());
-        let own = Self::in_order(start, blob_bytes).filter(|(digest, bytes)| {
-            if bytes.is_empty() {
-                is_inside = *digest == marker;
-            }
-            !bytes.is_empty() && is_inside && spent.insert(*digest)
-        });
-        let table = Self::parse(start, blob_bytes);
-        let has_bytes =
-            |digest: &Digest| table.find(*digest).is_some_and(|bytes| !bytes.is_empty());
-        own.map(|(digest, _)| digest).filter(has_bytes).collect()
-    }
-
-    /// Every entry, up to the first that would end after the blob.
-    fn in_order(start: &[u8], blob_bytes: usize) -> impl Iterator<Item = (Digest, Range<u32>)> {
-        let mut end = Self::bytes_needed(start);
-        let table = start.get(HEAD_BYTES..end).unwrap_or_default();
-        table.chunks_exact(ENTRY_BYTES).map_while(move |mut entry| {
-            let (mut digest, offset) = (Digest([0; 32]), end);
-            entry.copy_to_slice(&mut digest.0);
-            end = offset.saturating_add(entry.get_u32_le() as usize);
-            (end <= blob_bytes).then_some((digest, offset as u32..end as u32))
-        })
-    }
-
-    fn count(start: &[u8]) -> Option<usize> {
-        let count = start.strip_prefix(&MAGIC)?.try_get_u32_le().ok()? as usize;
-        (count <= ENTRIES_MAX).then_some(count)
-    }
+    let (form, filled) = (Form::holding(entries.len(), runs.len()), blob.len());
+    let filler = blob.split_off(filled.min(form.bytes() + end));
+    blob.clear();
+    blob.reserve_exact(filled.max(form.bytes() + end));
+    form.write(entries, &runs, blob);
+    payloads.iter().for_each(|payload| blob.put_slice(&payload.bytes));
+    blob.put_slice(&filler);
 }
 
 #[cfg(test)]
@@ -214,16 +130,77 @@ mod tests {
         pack(&payloads, &mut blob);
         for (name, expected) in [("a", &["2"][..]), ("b", &["1", "shared", "3"]), ("c", &[])] {
             let expected = Vec::from_iter(expected.iter().map(|text| Digest::of(text.as_bytes())));
-            assert_eq!(Table::digests_in(name.parse().unwrap(), &blob, blob.len()), expected);
+            assert_eq!(Table::parse(&blob, blob.len()).digests_in(name.parse().unwrap()), expected);
+        }
+    }
+
+    /// So many payloads in three namespaces and in none. Every `distinct`th has the same bytes.
+    fn many(count: usize, distinct: usize) -> Vec<Payload> {
+        let payload = |number: usize| Payload {
+            namespace: ["", "a", "b", "c"][number % 4].parse().ok(),
+            ..Payload::new((number % distinct).to_string().into())
+        };
+        (0..count).map(payload).collect()
+    }
+
+    /// What a proof's checker finds for `digest`, given only the parts of `blob` that it needs.
+    fn looked_up(table: &Table, blob: &[u8], digest: Digest) -> Option<std::ops::Range<u64>> {
+        let (front, page) = table.parts_for(digest);
+        let page = page.map(|page| (page.start, &blob[page]));
+        Table::look_up(&blob[..front.min(blob.len())], page, blob.len(), digest)
+    }
+
+    #[test]
+    fn any_number_of_payloads_are_found_and_listed() {
+        for (count, distinct) in [(2045, 2045), (2046, 2046), (3000, 7), (PAYLOADS_MAX, 60_001)] {
+            let (payloads, mut blob) = (many(count, distinct), Vec::new());
+            pack(&payloads, &mut blob);
+            assert_eq!(blob[7], if count <= 2045 { 1 } else { 2 });
+            let table = Table::parse(&blob, blob.len());
+            assert_eq!(table.as_bytes().len(), table_bytes(count, 3));
+            for Payload { digest, bytes, namespace } in &payloads {
+                let place = table.find(*digest).unwrap();
+                assert_eq!(blob[place.start as usize..place.end as usize], *bytes);
+                assert!(namespace.is_none_or(|namespace| table.lists_in(namespace, *digest)));
+            }
+            for payload in payloads.iter().step_by(97) {
+                assert_eq!(looked_up(&table, &blob, payload.digest), table.find(payload.digest));
+            }
+            let (namespace, mut seen) = ("b".parse().unwrap(), std::collections::HashSet::new());
+            let own = payloads.iter().filter(|payload| payload.namespace == Some(namespace));
+            let own = own.map(|payload| payload.digest).filter(|digest| seen.insert(*digest));
+            assert_eq!(table.digests_in(namespace), Vec::from_iter(own));
         }
     }
 
     proptest! {
         #[test]
         fn no_table_points_outside_its_blob(count in 0u32..6, rest: Vec<u8>) {
-            let blob = [&MAGIC[..], &count.to_le_bytes(), &rest].concat();
-            for (_, range) in Table::parse(&blob, blob.len()).entries {
-                prop_assert!(range.start <= range.end && range.end as usize <= blob.len());
+            let blob = [&b"LARKSPR\x01"[..], &count.to_le_bytes(), &rest].concat();
+            for (_, range) in Table::parse(&blob, blob.len()).entries() {
+                prop_assert!(range.start <= range.end && range.end <= blob.len());
+            }
+        }
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(64))]
+
+        #[test]
+        fn proofs_and_gateways_read_a_damaged_table_alike(
+            flips in prop::collection::vec((prop_oneof![8..400_usize, 8..90_000_usize], 1..=255_u8), 1..8),
+            copies in prop::collection::vec((0..2100_usize, 0..2100_usize), 0..40),
+        ) {
+            let (payloads, mut blob) = (many(2100, 1500), vec![0; 200_000]);
+            pack(&payloads, &mut blob);
+            let entry = |number: usize| HEAD_BYTES + 9 * ENTRY_BYTES + 40 * number;
+            copies.iter().for_each(|&(from, to)| blob.copy_within(entry(from)..entry(from) + 32, entry(to)));
+            flips.iter().for_each(|&(at, bits)| blob[at] ^= bits);
+            let table = Table::parse(&blob, blob.len());
+            prop_assert!(table.entries().all(|(_, place)| place.end <= blob.len()));
+            prop_assert!(table.entries().map(|(_, place)| place.len()).sum::<usize>() <= blob.len());
+            for payload in &payloads[..1500] {
+                prop_assert_eq!(looked_up(&table, &blob, payload.digest), table.find(payload.digest));
             }
         }
     }

@@ -55,25 +55,28 @@ pub struct Proof {
     pub inclusion: Inclusion,
     /// Left out if the payload starts in the first column, so that the bytes before it have the table.
     pub table: Option<TableColumns>,
+    /// The columns with the payload's page of the table, if it has pages and the first columns lack that one.
+    pub page: Option<TableColumns>,
 }
 
-/// The first columns of a blob, as many as its table takes, and what leads from them to the header.
+/// Whole columns of a blob that hold some of its table, and what leads from them to the header.
 #[derive(Clone, Debug)]
 pub struct TableColumns {
+    offset: usize,
     bytes: Bytes,
     siblings: Vec<Hash>,
 }
 
 impl TableColumns {
-    /// It fails if `bytes` are not the columns that the builder committed to.
-    pub fn prove(manifest: &Manifest, bytes: Bytes) -> Result<Self, grid::Error> {
-        let siblings = Inclusion::prove(manifest, 0..bytes.len(), &bytes)?.siblings;
-        Ok(Self { bytes, siblings })
+    /// It fails if `bytes` are not the columns at `offset` that the builder committed to.
+    pub fn prove(manifest: &Manifest, offset: usize, bytes: Bytes) -> Result<Self, grid::Error> {
+        let siblings = Inclusion::prove(manifest, offset..offset + bytes.len(), &bytes)?.siblings;
+        Ok(Self { offset, bytes, siblings })
     }
 
     fn verify(&self, context: &Context, commitment: &grid::Commitment) -> Result<(), grid::Error> {
         let whole = Inclusion { before: vec![], after: vec![], siblings: self.siblings.clone() };
-        whole.verify(context, commitment, 0, &self.bytes)
+        whole.verify(context, commitment, self.offset, &self.bytes)
     }
 }
 
@@ -118,7 +121,7 @@ pub enum ProofError {
     TooFewVotes(usize, usize),
     #[error("payload: these bytes are not at this offset of the header's blob ({0})")]
     Inclusion(#[from] grid::Error),
-    #[error("table: these bytes are not the start of the header's blob ({0})")]
+    #[error("table: these bytes are not those of the header's blob ({0})")]
     Table(grid::Error),
     #[error("table: there is none, though the bytes are at this offset of the header's blob")]
     NoTable,
@@ -172,8 +175,12 @@ impl Proof {
             None if self.inclusion.before.len() == self.offset => &self.inclusion.before,
             None => return Err(ProofError::NoTable),
         };
-        let table = Table::parse(start, header.commitment.length as usize);
-        if table.find(digest).as_ref() != Some(&place.range) {
+        if let Some(page) = &self.page {
+            page.verify(context, &header.commitment).map_err(ProofError::Table)?;
+        }
+        let page = self.page.as_ref().map(|page| (page.offset, &page.bytes[..]));
+        let listed = Table::look_up(start, page, header.commitment.length as usize, digest);
+        if listed.as_ref() != Some(&place.range) {
             return Err(ProofError::NotListed);
         }
         Ok((place, digest))
@@ -189,7 +196,7 @@ impl Proof {
             0 => Inclusion { before: vec![], after: vec![], siblings: vec![] },
             length => Inclusion::prove(manifest, 0..length, &start)?,
         };
-        Ok(Self { accepted, offset: 0, payload: start, inclusion, table: None })
+        Ok(Self { accepted, offset: 0, payload: start, inclusion, table: None, page: None })
     }
 
     /// Checks that this proves the table of the blob of `slot`, and gives all that it lists in `namespace`.
@@ -219,7 +226,7 @@ impl Proof {
                 digest,
             ))
         };
-        Ok(Table::digests_in(namespace, start, length).into_iter().filter_map(commitment).collect())
+        Ok(table.digests_in(namespace).into_iter().filter_map(commitment).collect())
     }
 
     /// Checks the header and the votes for it, and gives its ID.
@@ -310,6 +317,8 @@ struct ProofJson {
     siblings: Vec<Hex<32>>,
     #[serde(default, deserialize_with = "never_null", skip_serializing_if = "Option::is_none")]
     table: Option<Object<TableJson>>,
+    #[serde(default, deserialize_with = "never_null", skip_serializing_if = "Option::is_none")]
+    page: Option<Object<PageJson>>,
 }
 
 fn never_null<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
@@ -321,6 +330,14 @@ fn never_null<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct TableJson {
+    columns: Base64,
+    siblings: Vec<Hex<32>>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct PageJson {
+    offset: Decimal<u32>,
     columns: Base64,
     siblings: Vec<Hex<32>>,
 }
@@ -362,7 +379,7 @@ impl<'de> Deserialize<'de> for Base64 {
 }
 
 impl From<Proof> for ProofJson {
-    fn from(Proof { accepted, offset, payload, inclusion, table }: Proof) -> Self {
+    fn from(Proof { accepted, offset, payload, inclusion, table, page }: Proof) -> Self {
         let AcceptedHeader { context, builder, header, votes } = accepted;
         let vote = |(voter, signature): &(Validator, Signature)| VoteJson {
             validator: Decimal(voter.0),
@@ -387,9 +404,17 @@ impl From<Proof> for ProofJson {
             before: Base64(inclusion.before.into()),
             after: Base64(inclusion.after.into()),
             siblings: inclusion.siblings.into_iter().map(Hex).collect(),
-            table: table.map(|TableColumns { bytes, siblings }| {
+            table: table.map(|TableColumns { bytes, siblings, .. }| {
                 let siblings = siblings.into_iter().map(Hex).collect();
                 Object(TableJson { columns: Base64(bytes), siblings })
+            }),
+            page: page.map(|TableColumns { offset, bytes, siblings }| {
+                let siblings = siblings.into_iter().map(Hex).collect();
+                Object(PageJson {
+                    offset: Decimal(offset as u32),
+                    columns: Base64(bytes),
+                    siblings,
+                })
             }),
         }
     }
@@ -429,8 +454,14 @@ impl TryFrom<Object<ProofJson>> for Proof {
                 siblings,
             },
             table: json.table.map(|Object(table)| TableColumns {
+                offset: 0,
                 bytes: table.columns.0,
                 siblings: table.siblings.iter().map(|hash| hash.0).collect(),
+            }),
+            page: json.page.map(|Object(page)| TableColumns {
+                offset: page.offset.0 as usize,
+                bytes: page.columns.0,
+                siblings: page.siblings.iter().map(|hash| hash.0).collect(),
             }),
         })
     }

@@ -3,7 +3,7 @@
 //! Invariant: the root follows from the blob's bytes. The table is only the builder's claim, so a
 //! listing whose bytes have another digest gets no leaf.
 
-use larkspur_rollup::bundle::{Digest, ENTRIES_MAX, Table};
+use larkspur_rollup::bundle::{Digest, PAYLOADS_MAX, Table};
 use larkspur_rollup::commitment::{Commitment, Place};
 use larkspur_wire::{Cursor, HeaderId, Malformed};
 
@@ -106,7 +106,7 @@ impl Listings {
         let input = &mut Cursor::new(bytes);
         let (origin, entries) = (Origin::read(input)?, input.list(Listing::read)?);
         let is_ascending = entries.is_sorted_by(|one, next| one.digest < next.digest);
-        let is_valid = is_ascending && entries.len() <= ENTRIES_MAX;
+        let is_valid = is_ascending && entries.len() <= PAYLOADS_MAX;
         is_valid.then_some(Self { origin, entries }).ok_or(Malformed)
     }
 
@@ -159,7 +159,7 @@ impl PayloadProof {
         chunks::read(self.listing.chunks_root, self.listing.length as usize, offset, opening)
     }
 
-    /// The encoding, which the contract takes. It has at most 466 bytes.
+    /// The encoding, which the contract takes. It has at most 626 bytes.
     pub fn to_bytes(&self) -> Vec<u8> {
         let (origin, listing) = (self.origin.to_bytes(), self.listing.to_bytes());
         [&origin[..], &listing, &self.index.to_be_bytes(), self.siblings.as_flattened()].concat()
@@ -170,7 +170,8 @@ impl PayloadProof {
         let input = &mut Cursor::new(bytes);
         let (origin, listing) = (Origin::read(input)?, Listing::read(input)?);
         let (index, siblings) = (u16::from_be_bytes(input.array()?), input.list(Cursor::array)?);
-        let is_valid = siblings.len() <= tree::depth(ENTRIES_MAX) && index >> siblings.len() == 0;
+        let is_valid =
+            siblings.len() <= tree::depth(PAYLOADS_MAX) && u32::from(index) >> siblings.len() == 0;
         is_valid.then_some(Self { origin, listing, index, siblings }).ok_or(Malformed)
     }
 }

@@ -1,6 +1,6 @@
 // Namespaces, and which of a blob's payloads belong to one (spec/rollups.md, "Namespaces").
 
-import { type Entry, listedEntries, parseTable } from "./bundle.js";
+import { type Entry, readTable } from "./bundle.js";
 import { ascii, type Bytes, equal, hex, padded } from "./bytes.js";
 import { demand } from "./refusal.js";
 
@@ -11,12 +11,14 @@ export const isNamespace = (name: string): boolean => /^[a-z0-9_-]{1,28}$/.test(
 export function entriesIn(namespace: string, start: Bytes, blobLength: number): Entry[] {
   demand(isNamespace(namespace), "malformed");
   const marker = padded(ascii(`LkNS${namespace}`), 32);
-  const [places, found] = [parseTable(start, blobLength), new Map<string, Entry>()];
+  const [{ entries, runs, places }, found] = [readTable(start, blobLength), new Map<string, Entry>()];
   let isInside = false;
-  for (const { digest, length } of listedEntries(start, blobLength)) {
-    const place = places.get(hex(digest))!;
-    if (length === 0) isInside = equal(digest, marker);
-    else if (isInside && place.length > 0) found.set(hex(digest), { digest, ...place });
+  // The sort is stable, so a run comes before the entries that begin where it does.
+  for (const item of [...runs, ...entries].sort((one, other) => one.offset - other.offset)) {
+    const place = places.get(hex(item.digest));
+    if (!("length" in item)) isInside = equal(item.digest, marker);
+    else if (isInside && item.length && place?.length)
+      found.set(hex(item.digest), { digest: item.digest, ...place });
   }
   return [...found.values()];
 }

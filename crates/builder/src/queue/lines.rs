@@ -16,45 +16,11 @@ use larkspur_rollup::bundle::Digest;
 use larkspur_rollup::namespace::PutId;
 use larkspur_wire::{Time, Timing};
 
-use super::Waiting;
-use crate::offer::{Offer, offer_stands};
+use super::stock::Waiting;
 
 /// Where a payload goes in a blob: the latest arrival among it and those that it follows, how many
 /// those are, and its own arrival.
 pub(super) type Rank = (u64, usize, u64);
-
-/// The terms on which one gateway offers a payload.
-#[derive(Clone, Copy, Debug)]
-pub(super) struct Link {
-    /// The start of the slot that it names.
-    start: Option<Time>,
-    after: Option<PutId>,
-    yields: bool,
-}
-
-impl Link {
-    pub fn new(id: PutId, offer: &Offer) -> Self {
-        let after = offer.standing.after.map(|digest| PutId { digest, namespace: id.namespace });
-        Self { start: offer.start, after, yields: offer.standing.yields }
-    }
-
-    /// Takes in another offer of the same gateway. Offers arrive in any order.
-    pub fn renew(&mut self, other: Self) {
-        if other.start > self.start {
-            *self = other;
-        } else if other.start == self.start {
-            self.after = self.after.and(other.after);
-            self.yields &= other.yields;
-        }
-    }
-
-    /// Whether it holds for the slot at `start`. Its gateway does not look in one before the named slot.
-    fn stands(&self, start: Time, timing: Timing) -> bool {
-        self.start.is_none_or(|named| {
-            named.since(start) < timing.slot() / 2 && start.since(named) < offer_stands(timing)
-        })
-    }
-}
 
 /// The lines that one blob may take from, each as far as it has no hole.
 pub(super) struct Lines {
@@ -153,7 +119,7 @@ mod tests {
 
     use larkspur_grid::Side;
     use larkspur_http::Party;
-    use larkspur_rollup::bundle::{ENTRIES_MAX, Payload, Table, pack};
+    use larkspur_rollup::bundle::{PLAIN_ENTRIES_MAX, Payload, Table, pack};
     use larkspur_wire::{Time, Timing};
 
     use crate::{Offer, Queue, Sender, Standing};
@@ -176,8 +142,10 @@ mod tests {
 
     #[test]
     fn a_line_is_taken_in_order_however_it_arrives_and_never_past_a_hole() {
-        let (mut queue, line) =
-            (Queue::new(Side::MIN, Timing::DEFAULT), [1, 2, 3].map(|number| payload(number, 10)));
+        let (mut queue, line) = (
+            Queue::new(Side::MIN.capacity_bytes(), Timing::DEFAULT),
+            [1, 2, 3].map(|number| payload(number, 10)),
+        );
         assert!(
             offer(&mut queue, 0, &line[2], Some(&line[1]))
                 && offer(&mut queue, 0, &line[1], Some(&line[0]))
@@ -189,8 +157,11 @@ mod tests {
 
     #[test]
     fn another_gateway_cannot_hold_a_payload_back_behind_one_that_never_comes() {
-        let (mut queue, victim, never) =
-            (Queue::new(Side::MIN, Timing::DEFAULT), payload(1, 10), payload(2, 10));
+        let (mut queue, victim, never) = (
+            Queue::new(Side::MIN.capacity_bytes(), Timing::DEFAULT),
+            payload(1, 10),
+            payload(2, 10),
+        );
         for (gateway, after) in [(1, Some(&never)), (0, None), (1, Some(&never))] {
             assert!(offer(&mut queue, gateway, &victim, after));
         }
@@ -199,7 +170,7 @@ mod tests {
 
     #[test]
     fn another_gateways_offer_frees_no_follower() {
-        let mut queue = Queue::new(Side::MIN, Timing::DEFAULT);
+        let mut queue = Queue::new(Side::MIN.capacity_bytes(), Timing::DEFAULT);
         let line = [payload(1, 20_000), payload(2, 20_000), payload(3, 10), payload(4, 10)];
         assert!((0..4).all(|at| offer(&mut queue, 0, &line[at], line[..at].last())));
         assert!(offer(&mut queue, 1, &line[2], None));
@@ -214,7 +185,7 @@ mod tests {
     #[test]
     fn an_offer_that_yields_passes_no_line() {
         for (length, namespace) in [(10, None), (10, "red".parse().ok()), (20_000, None)] {
-            let mut queue = Queue::new(Side::MIN, Timing::DEFAULT);
+            let mut queue = Queue::new(Side::MIN.capacity_bytes(), Timing::DEFAULT);
             let line = [payload(1, 20_000), payload(2, 20_000), payload(3, length)];
             let same = Payload { namespace, ..line[2].clone() };
             queue.offer(same.id(), Some(same), yielding(1), Instant::now()).unwrap();
@@ -232,7 +203,8 @@ mod tests {
 
     #[test]
     fn a_hold_ends_when_the_offer_stops_yielding() {
-        let (mut queue, victim) = (Queue::new(Side::MIN, Timing::DEFAULT), payload(1, 10));
+        let (mut queue, victim) =
+            (Queue::new(Side::MIN.capacity_bytes(), Timing::DEFAULT), payload(1, 10));
         assert!(offer(&mut queue, 1, &victim, Some(&payload(2, 10))));
         queue.offer(victim.id(), None, yielding(0), Instant::now()).unwrap();
         assert_eq!(take(&mut queue), []);
@@ -242,7 +214,7 @@ mod tests {
 
     #[test]
     fn two_followers_of_one_payload_do_not_stand_in_for_each_other() {
-        let mut queue = Queue::new(Side::MIN, Timing::DEFAULT);
+        let mut queue = Queue::new(Side::MIN.capacity_bytes(), Timing::DEFAULT);
         let [first, short, long, last] =
             [payload(1, 20_000), payload(2, 10), payload(3, 15_000), payload(4, 10)];
         for (own, after) in
@@ -257,7 +229,7 @@ mod tests {
     fn an_offer_waits_for_the_slot_that_it_names() {
         let (timing, now, own) = (Timing::DEFAULT, Instant::now(), payload(1, 10));
         let (mut queue, start) =
-            (Queue::new(Side::MIN, timing), |slot| Time(0) + timing.slot() * slot);
+            (Queue::new(Side::MIN.capacity_bytes(), timing), |slot| Time(0) + timing.slot() * slot);
         let sender = Sender { gateway: Party::Key([0; 32]), client: 0 };
         let offer = Offer { sender, start: Some(start(4)), standing: Standing::default() };
         queue.offer(own.id(), Some(own), offer, now).unwrap();
@@ -268,7 +240,8 @@ mod tests {
 
     #[test]
     fn followers_that_fill_the_queue_do_not_keep_out_the_payload_that_they_wait_for() {
-        let (mut queue, first) = (Queue::new(Side::MIN, Timing::DEFAULT), payload(0, 4000));
+        let (mut queue, first) =
+            (Queue::new(Side::MIN.capacity_bytes(), Timing::DEFAULT), payload(0, 4000));
         assert!(!(1..100).all(|number| offer(
             &mut queue,
             0,
@@ -285,7 +258,7 @@ mod tests {
         let line_of =
             |gateway: usize| Vec::from_iter((0..190).map(|number| payload(number, 300 + gateway)));
         let (mut queue, mut lines) =
-            (Queue::new(Side::MIN, Timing::DEFAULT), [0, 1, 2, 3, 4].map(line_of));
+            (Queue::new(Side::MIN.capacity_bytes(), Timing::DEFAULT), [0, 1, 2, 3, 4].map(line_of));
         for slot in 0..6 {
             for at in (1..=190).map(|turn| turn * 67 % 190) {
                 for (gateway, line) in (0..).zip(&lines).filter(|(_, line)| at < line.len()) {
@@ -303,14 +276,15 @@ mod tests {
     #[test]
     fn markers_overflow_neither_the_table_nor_the_blob() {
         for side in [Side::MIN, Side::new(64).unwrap()] {
-            let (mut queue, mut blob) = (Queue::new(side, Timing::DEFAULT), Vec::new());
-            for number in 0..ENTRIES_MAX {
+            let (mut queue, mut blob) =
+                (Queue::new(side.capacity_bytes(), Timing::DEFAULT), Vec::new());
+            for number in 0..2 * PLAIN_ENTRIES_MAX {
                 let namespace = Some(number.to_string().parse().unwrap());
                 offer(&mut queue, 0, &Payload { namespace, ..payload(0, 1) }, None);
             }
             pack(&take(&mut queue), &mut blob);
             assert!(blob.len() <= side.capacity_bytes());
-            assert_eq!(Table::digests_in("0".parse().unwrap(), &blob, blob.len()).len(), 1);
+            assert_eq!(Table::parse(&blob, blob.len()).digests_in("0".parse().unwrap()).len(), 1);
         }
     }
 }

@@ -1,3 +1,6 @@
+use larkspur_grid::Side;
+use larkspur_http::Party;
+use larkspur_rollup::bundle::{PAYLOADS_MAX, PLAIN_ENTRIES_MAX, Table, pack};
 use larkspur_wire::SLOT;
 
 use super::*;
@@ -22,7 +25,7 @@ fn start(slot: u32) -> Time {
 impl Bench {
     /// A builder that has never built, whose `slot` follows a blob whose longest payload had `before` bytes.
     fn following(slot: u32, before: usize) -> Self {
-        let mut queue = Queue::new(Side::MIN, Timing::DEFAULT);
+        let mut queue = Queue::new(Side::MIN.capacity_bytes(), Timing::DEFAULT);
         queue.follow(start(slot), before);
         Self { queue, now: Instant::now(), serial: 0, slot, standing: Standing::default() }
     }
@@ -207,7 +210,8 @@ fn a_payload_that_a_small_blob_cannot_take_waits_and_holds_up_nobody() {
 
 #[test]
 fn an_offer_counts_once_and_lapses_unless_it_is_renewed() {
-    let (mut queue, now) = (Queue::new(Side::MIN, Timing::DEFAULT), Instant::now());
+    let (mut queue, now) =
+        (Queue::new(Side::MIN.capacity_bytes(), Timing::DEFAULT), Instant::now());
     let sender = Sender { gateway: Party::Key([1; 32]), client: 0 };
     let [kept, left] = ["kept", "left"].map(|text| Payload::new(text.into()));
     let offer = Offer { sender, start: None, standing: Standing::default() };
@@ -355,4 +359,23 @@ fn gateways_share_what_the_chains_payload_leaves() {
     assert_eq!(behind(98, LARGEST), [9]);
     assert_eq!(behind(99, LARGEST - 2 * (ENTRY_BYTES + 3000)), [9, 1, 2]);
     assert_eq!(bench.next_blob().len(), 4);
+}
+
+#[test]
+fn short_payloads_fill_the_table_or_the_blob_and_overflow_neither() {
+    let cases = [
+        (32 << 20, true, PAYLOADS_MAX),
+        (32 << 20, false, PLAIN_ENTRIES_MAX),
+        (512 << 10, true, 10_890),
+    ];
+    for (bytes, has_pages, expected) in cases {
+        let mut bench = Bench { queue: Queue::new(bytes, Timing::DEFAULT), ..Bench::new() };
+        bench.queue.keep_to(Limits { bytes, has_pages });
+        (0..2 * expected as u64)
+            .for_each(|number| _ = bench.offer(number as u8 % 3, number % 50, 8));
+        let (own, mut blob) = (Payload::new("the own".into()), Vec::new());
+        pack(&bench.queue.take_behind(own, start(100), bench.now), &mut blob);
+        assert!(blob.len() <= bytes);
+        assert_eq!(Table::parse(&blob, blob.len()).entries().count(), expected);
+    }
 }

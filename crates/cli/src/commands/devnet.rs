@@ -145,7 +145,7 @@ impl Arguments {
             data: self.data.unwrap_or_else(|| out.join("data")),
             out,
         };
-        Ok((options, payload_bytes_max(population.network().side)))
+        Ok((options, payload_bytes_max(population.network().capacity())))
     }
 
     fn part(&self) -> Outcome<Option<Part>> {

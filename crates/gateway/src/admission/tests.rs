@@ -1,7 +1,8 @@
 use std::future::{pending, ready};
 
 use futures_util::future::join_all;
-use larkspur_wire::SLOT;
+use larkspur_grid::Side;
+use larkspur_wire::{Network, SLOT};
 use tokio::time::timeout;
 
 use super::*;
@@ -10,7 +11,8 @@ const BLOB: usize = Side::MIN.capacity_bytes();
 
 fn admission() -> Admission {
     let patience = Duration::from_secs(64);
-    Admission::new(Side::MIN, SLOT, patience, &Memory::new(Side::MIN, SLOT, patience))
+    let network = Network { side: Side::MIN, ..Network::full_size([0; 32]) };
+    Admission::new(SLOT, patience, &Memory::new(&network, patience, None))
 }
 
 fn client(key: u8) -> Client {

@@ -8,13 +8,14 @@ use larkspur_wire::{Keys, SLOT, SecretKey, SlotBuilder, Time};
 
 use super::*;
 
+const NETWORK: Network = Network { side: Side::MIN, ..Network::full_size([0; 32]) };
+
 #[tokio::test]
 async fn an_offer_needs_a_gateway_that_the_builder_lists_and_the_builder_that_the_chain_names() {
     let key = |seed| SecretKey::from_seed(&[seed; 32]).public();
     let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
     let listed = Gateways::Only([key(2)].into());
-    let server =
-        OfferServer::start(address, (Side::MIN, Timing::DEFAULT), &[1; 32], listed, 4096).unwrap();
+    let server = OfferServer::start(address, (NETWORK, None), &[1; 32], listed, 4096).unwrap();
     let offer = async |gateway, builder| {
         let builder = SlotBuilder { key: key(builder), address, ..testing::BUILDER };
         let info = SlotInfo { builder, ..testing::slot(0, Time(0)) };
@@ -31,8 +32,7 @@ async fn an_offer_needs_a_gateway_that_the_builder_lists_and_the_builder_that_th
 async fn a_late_offer_is_not_taken_twice_nor_after_the_slot_that_follows_its_own() {
     let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
     let server =
-        OfferServer::start(address, (Side::MIN, Timing::DEFAULT), &[1; 32], Gateways::Any, 4096)
-            .unwrap();
+        OfferServer::start(address, (NETWORK, None), &[1; 32], Gateways::Any, 4096).unwrap();
     let (ports, key) = (OfferPorts::new(&[2; 32]), SecretKey::from_seed(&[1; 32]).public());
     let start = |slot: u32| Time(0) + SLOT * slot;
     let offer = async |slot: u32| {
@@ -42,7 +42,8 @@ async fn a_late_offer_is_not_taken_twice_nor_after_the_slot_that_follows_its_own
             ports.offer(&info, 0, &Payload::new("batch".into()), Standing::default()).await;
         assert_eq!(answer, Answer::Queued);
     };
-    let takes = |slot| server.next_blob(start(slot), Vec::new()).ends_with(b"batch");
+    let takes =
+        |slot| server.next_blob(&testing::slot(0, start(slot)), Vec::new()).ends_with(b"batch");
     offer(1).await;
     assert!(takes(1));
     offer(1).await;
@@ -57,8 +58,7 @@ async fn a_late_offer_is_not_taken_twice_nor_after_the_slot_that_follows_its_own
 async fn a_builder_takes_the_large_payload_whose_sender_has_been_longest_without() {
     let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
     let server =
-        OfferServer::start(address, (Side::MIN, Timing::DEFAULT), &[1; 32], Gateways::Any, 4096)
-            .unwrap();
+        OfferServer::start(address, (NETWORK, None), &[1; 32], Gateways::Any, 4096).unwrap();
     let (ports, key) = (OfferPorts::new(&[2; 32]), SecretKey::from_seed(&[1; 32]).public());
     let builder = SlotBuilder { key, address, ..testing::BUILDER };
     let info = SlotInfo { builder, ..testing::slot(9, Time(0) + 9 * SLOT) };
@@ -68,7 +68,7 @@ async fn a_builder_takes_the_large_payload_whose_sender_has_been_longest_without
             .offer(&info, client.into(), &payload, Standing { last_large, ..Standing::default() })
             .await;
     }
-    assert!(server.next_blob(info.start, Vec::new()).ends_with(&[1; 20_000]));
+    assert!(server.next_blob(&info, Vec::new()).ends_with(&[1; 20_000]));
 }
 
 const BLOB: usize = 32 << 20;

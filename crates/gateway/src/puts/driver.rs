@@ -24,6 +24,8 @@ use crate::refusal::PutRefusal;
 
 /// The least time between two plans, so that a burst of puts shares them.
 pub(super) const PLAN_EVERY: Duration = Duration::from_millis(10);
+/// A plan goes through every job, so with thousands the pause is longer, and planning takes a fraction of a core.
+const PAUSE_PER_JOB: Duration = Duration::from_micros(4);
 
 /// The most records that a window can reach over. One of an earlier version may be longer than two slots.
 const WINDOW_RECORDS_MAX: usize = 64;
@@ -57,7 +59,8 @@ impl Gateway {
                 self.finish(ended);
             }
             self.take_steps(&mut tasks);
-            let next_plan = sleep(PLAN_EVERY);
+            let next_plan =
+                sleep(PLAN_EVERY.max(PAUSE_PER_JOB * self.jobs.lock().by_id.len() as u32));
             if self.jobs.lock().by_id.is_empty() {
                 tokio::select! {
                     biased;
@@ -126,7 +129,7 @@ impl Gateway {
             let request = job.request.upgrade().map(|request| (request.turn, request.first_slot));
             let length =
                 entry.queued_put().and_then(|put| put.spot.as_ref()).map_or(0, |spot| spot.length);
-            let is_marked = length + ENTRY_BYTES <= self.payload_bytes_max();
+            let is_marked = length + ENTRY_BYTES <= self.filling_bytes();
             Case { id: *id, entry, findings: &job.findings, request, is_marked }
         }));
         let windows = BTreeSet::from_iter(
@@ -363,7 +366,7 @@ impl Gateway {
         }
         let client = put.map(|put| self.admission.pseudonym_of(put.client));
         let client = client.or(request.map(|request| request.client));
-        if let Some(client) = client.filter(|_| bytes > self.payload_bytes_max() / 2) {
+        if let Some(client) = client.filter(|_| bytes > self.filling_bytes() / 2) {
             jobs.last_large.retain(|_, last| start.since(*last) < self.network.timing.custody());
             jobs.last_large
                 .entry(client)

@@ -240,7 +240,7 @@ impl Gateway {
     fn old_limit(&self, length: usize) -> Duration {
         let slot = self.network.timing.slot();
         let limit = 10 * self.admission.patience.min(Duration::from_secs(64).max(5 * slot));
-        let is_large = length + 2 * ENTRY_BYTES > self.payload_bytes_max() / 2;
+        let is_large = length + 2 * ENTRY_BYTES > self.filling_bytes() / 2;
         if is_large { limit.min(8 * slot) } else { limit }
     }
 

@@ -98,7 +98,7 @@ impl Gateway {
 
     /// Why a builder's `answer` leaves a payload of `length` no prospect, if it does and can be believed.
     pub(crate) fn trouble_in(&self, answer: Answer, length: usize) -> Option<PutRefusal> {
-        let longest = self.payload_bytes_max();
+        let longest = self.filling_bytes();
         match answer {
             Answer::Full => Some(PutRefusal::Overloaded),
             // No honest builder's smallest blob is under an eighth of a full one.

@@ -60,7 +60,7 @@ pub(super) struct Blob {
     has_table: OnceCell<bool>,
     is_table_noted: OnceCell<()>,
     has_written: AtomicBool,
-    /// Turns to check a put. Each takes a thread, and a blob can have 2,048 puts.
+    /// Turns to check a put. Each takes a thread, and a blob can have thousands of puts.
     checks: Semaphore,
 }
 
@@ -170,11 +170,13 @@ impl Blob {
         let (bytes, manifest) =
             (self.read(&columns).await?, self.evidence().await?.manifest.clone());
         let is_provable =
-            compute(bytes.len(), move || TableColumns::prove(&manifest, bytes).is_ok());
+            compute(bytes.len(), move || TableColumns::prove(&manifest, 0, bytes).is_ok());
         if !is_provable.await {
             return Ok(false);
         }
-        self.write_segment(0).await.map(|()| true)
+        let writes = stream::iter(self.listing().segments_of(&columns));
+        let writes = writes.map(|number| self.write_segment(number));
+        writes.buffered(AT_ONCE).try_collect::<()>().await.map(|()| true)
     }
 
     async fn note_table(&self) -> Result<()> {
@@ -192,7 +194,7 @@ impl Blob {
             match *receipt {
                 Receipt::Payload(digest) => digests.extend([digest]),
                 Receipt::Namespace(namespace) => {
-                    digests.extend(self.listing().digests_in(namespace));
+                    digests.extend(self.listing().table.digests_in(namespace));
                     owes_listings = true;
                 }
                 Receipt::All => {}

@@ -26,9 +26,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use larkspur_builder::hash_payload;
-use larkspur_grid::{Inclusion, Side};
+use larkspur_grid::Inclusion;
 use larkspur_http::Party;
-use larkspur_http::budget::Allowance;
 use larkspur_http::ration::{Claim, Ration};
 use larkspur_rollup::bundle::{Digest, Payload};
 use larkspur_rollup::commitment::{Commitment, Place};
@@ -51,12 +50,10 @@ use super::keeper::Keeper;
 use super::ledger::Ledger;
 use super::record::{Evidence, Listing, Record};
 use super::shared_work::SharedWork;
+use crate::memory::Memory;
 
 /// The longest that a get waits for the chain to decide a slot.
 const FINALITY_MAX: Duration = Duration::from_mins(30);
-/// The memory for payloads that are being read or sent: three whole blobs of the full size, and small
-/// ones beside them. A larger grid has more in proportion.
-const MEMORY_BYTES_MAX: usize = 112 << 20;
 /// How many times its payload's bytes a proof takes, at most, since it has them in Base64 too.
 const PROOF_WEIGHT: usize = 3;
 /// How long a get waits for that memory. It then has the other half of its time to be read.
@@ -114,11 +111,9 @@ pub struct Finder {
 
 impl Finder {
     /// A finder that searches `ledger`, and has `keeper` fetch what the archive lacks.
-    pub fn new(ledger: Arc<Ledger>, keeper: Arc<Keeper>, clock: Clock, memory: Allowance) -> Self {
-        let scale =
-            ledger.archive.network.side.capacity_bytes().div_ceil(Side::FULL.capacity_bytes());
-        let memory = Ration::new("bytes of unread answers", scale * MEMORY_BYTES_MAX, 2.0)
-            .within(Some(memory));
+    pub fn new(ledger: Arc<Ledger>, keeper: Arc<Keeper>, clock: Clock, memory: &Memory) -> Self {
+        let memory = Ration::new("bytes of unread answers", memory.gets_bytes_max, 2.0)
+            .within(Some(memory.gets.clone()));
         let [readers, volumes] =
             [READS_MAX, VOLUMES_AT_ONCE as usize].map(|count| Ration::new("reads", count, 1.0));
         Self {
@@ -396,17 +391,28 @@ impl Finder {
         let Some(Evidence { accepted, manifest }) = evidence else {
             return Ok((payload, None, room));
         };
-        let (offset, table) =
-            (bytes.start, self.read_table(&record, listing, &bytes, query).await?);
-        let parts = compute(around.len() + table.as_ref().map_or(0, Bytes::len), move || {
-            let table = table.map(|columns| TableColumns::prove(&manifest, columns)).transpose();
-            table.ok().zip(Inclusion::prove(&manifest, bytes, &around).ok())
+        let (front, page) = listing.columns_for(digest);
+        let is_apart = listing.table_columns(&bytes).is_some();
+        let (front, page) = tokio::try_join!(
+            self.read_table(&record, listing, is_apart.then_some(front), query),
+            self.read_table(&record, listing, page.filter(|_| is_apart), query)
+        )?;
+        let offset = bytes.start;
+        let parts = compute(around.len() + listing.layout.column_bytes(), move || {
+            let prove = |columns: Option<(usize, Bytes)>| {
+                columns
+                    .map(|(offset, bytes)| TableColumns::prove(&manifest, offset, bytes))
+                    .transpose()
+                    .ok()
+            };
+            Some((prove(front)?, prove(page)?, Inclusion::prove(&manifest, bytes, &around).ok()?))
         });
-        let (table, inclusion) = parts.await.ok_or(GetRefusal::Unprovable)?;
-        Ok((payload.clone(), Some(Proof { accepted, offset, payload, inclusion, table }), room))
+        let (table, page, inclusion) = parts.await.ok_or(GetRefusal::Unprovable)?;
+        let proof = Proof { accepted, offset, payload: payload.clone(), inclusion, table, page };
+        Ok((payload, Some(proof), room))
     }
 
-    /// The columns with the table, if the proof of the payload at `bytes` needs them.
+    /// Any `columns` of the table that a proof needs, after their offset.
     ///
     /// The archive owes them only under a receipt. If a put has none for them and no decision on it
     /// can come, it gets a proof that shows where its bytes are and no more.
@@ -414,11 +420,11 @@ impl Finder {
         &self,
         record: &Record,
         listing: &Listing,
-        bytes: &Range<usize>,
+        columns: Option<Range<usize>>,
         query: &Query<'_>,
-    ) -> Result<Option<Bytes>> {
-        let Some(columns) = listing.table_columns(bytes) else { return Ok(None) };
-        match self.read(record, listing, &columns, query).await {
+    ) -> Result<Option<(usize, Bytes)>> {
+        let Some(columns) = columns else { return Ok(None) };
+        match Box::pin(self.read(record, listing, &columns, query)).await {
             Err(missing @ GetRefusal::Archive(ArchiveError::Missing)) => {
                 let kept = self.ledger.archive.receipts(record.slot()).await?;
                 let was_never_kept = self.is_old(record.slot())
@@ -428,7 +434,7 @@ impl Finder {
                     && !kept.contains(&Receipt::All);
                 was_never_kept.then_some(None).ok_or(missing)
             }
-            read => Ok(Some(read?.ok_or(ArchiveError::Damaged)?.0)),
+            read => Ok(Some((columns.start, read?.ok_or(ArchiveError::Damaged)?.0))),
         }
     }
 

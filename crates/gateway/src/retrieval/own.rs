@@ -4,7 +4,6 @@
 //! namespace is offered in one that is named after the archive's identity. Only builders see that
 //! name: IDs, statuses and repeats still treat the put as having none.
 
-use larkspur_grid::Side;
 use larkspur_rollup::bundle::{ENTRY_BYTES, payload_bytes_max};
 use larkspur_rollup::namespace::Namespace;
 
@@ -13,7 +12,7 @@ use larkspur_rollup::namespace::Namespace;
 pub struct Own {
     /// The number that tells the archive from all others.
     pub identity: u64,
-    pub(super) side: Side,
+    pub(super) capacity: usize,
 }
 
 impl Own {
@@ -23,7 +22,9 @@ impl Own {
         asked: Option<Namespace>,
         payload_bytes: usize,
     ) -> Option<Namespace> {
-        asked.or(has_room_for_marker(self.side, payload_bytes).then(|| namespace_of(self.identity)))
+        asked
+            .or(has_room_for_marker(self.capacity, payload_bytes)
+                .then(|| namespace_of(self.identity)))
     }
 }
 
@@ -32,6 +33,6 @@ pub(super) fn namespace_of(identity: u64) -> Namespace {
 }
 
 /// Whether a payload can be in a namespace. The longest ones leave no room for the entry that names it.
-pub(super) fn has_room_for_marker(side: Side, payload_bytes: usize) -> bool {
-    payload_bytes + ENTRY_BYTES <= payload_bytes_max(side)
+pub(super) fn has_room_for_marker(capacity: usize, payload_bytes: usize) -> bool {
+    payload_bytes + ENTRY_BYTES <= payload_bytes_max(capacity)
 }

@@ -11,8 +11,8 @@ use std::str::FromStr;
 use std::sync::Arc;
 
 use bytes::{BufMut, Bytes};
-use larkspur_grid::{Grid, Inclusion, Layout, Line, LineId, Manifest};
-use larkspur_rollup::bundle::{HEAD_BYTES, Table, pack};
+use larkspur_grid::{CELL_BYTES, DATA_ROWS_MAX, Grid, Inclusion, Layout, Line, LineId, Manifest};
+use larkspur_rollup::bundle::{HEAD_BYTES, TABLE_BYTES_MAX, Table, pack};
 use larkspur_rollup::proof::{AcceptedHeader, Proof};
 use larkspur_wire::{Cursor, Decision, Header, HeaderId, Network, PublicKey};
 
@@ -67,8 +67,8 @@ impl FromStr for Part {
     }
 }
 
-/// No part is longer than this, on any grid.
-pub(super) const PART_BYTES_MAX: usize = 1 << 20;
+/// No part is longer than this, on any grid: the longest table, the rest of its last column, and their proof.
+pub(super) const PART_BYTES_MAX: usize = TABLE_BYTES_MAX + DATA_ROWS_MAX * CELL_BYTES + (1 << 20);
 
 /// Makes [`Part::Table`] from the blob's first `columns`, unless the builder committed to others.
 pub(super) fn encode_table(evidence: Evidence, columns: Bytes) -> Option<Vec<u8>> {

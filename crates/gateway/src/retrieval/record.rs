@@ -15,8 +15,8 @@ use larkspur_wire::{
     SlotInfo, Time, Validator, Vote,
 };
 
-/// The most that a segment holds. Smaller ones cost more requests, and larger ones make a gateway
-/// read and keep more of others' bytes around its own payloads.
+/// The most that a segment holds, unless one column is longer. Smaller ones cost more requests, and larger
+/// ones make a gateway read and keep more of others' bytes around its own payloads.
 const SEGMENT_BYTES_MAX: usize = 512 << 10;
 /// How many segments of one payload are read at once.
 const SEGMENTS_AT_ONCE: usize = 8;
@@ -39,9 +39,7 @@ pub(super) struct Record {
 pub(super) struct Listing {
     pub header: HeaderId,
     pub layout: Layout,
-    pub table: Table,
-    /// The table as the blob has it.
-    table_bytes: Bytes,
+    pub table: Arc<Table>,
 }
 
 impl Record {
@@ -70,14 +68,12 @@ impl Record {
     /// The same, if the blob also lists it in the namespace of `id`.
     pub fn place_of_put(&self, PutId { digest, namespace }: PutId) -> Option<Place> {
         let (place, blob) = (self.place_of(digest)?, self.blob.as_ref()?);
-        namespace
-            .is_none_or(|namespace| blob.digests_in(namespace).contains(&digest))
-            .then_some(place)
+        namespace.is_none_or(|namespace| blob.table.lists_in(namespace, digest)).then_some(place)
     }
 
     /// What the slot's blob lists in `namespace`, in order.
     pub fn commitments_in(&self, namespace: Namespace) -> Vec<Commitment> {
-        let digests = self.blob.iter().flat_map(|blob| blob.digests_in(namespace));
+        let digests = self.blob.iter().flat_map(|blob| blob.table.digests_in(namespace));
         digests
             .filter_map(|digest| Some(Commitment::Generic(self.place_of(digest)?, digest)))
             .collect()
@@ -92,7 +88,7 @@ impl Record {
         if let Some(blob) = &self.blob {
             out.put_slice(&blob.header.0);
             out.put_u32_le(blob.layout.length() as u32);
-            out.put_slice(&blob.table_bytes);
+            out.put_slice(blob.table.as_bytes());
         }
         out
     }
@@ -111,24 +107,28 @@ impl Record {
 impl Listing {
     /// `start` is the start of the blob, with all of its table.
     pub fn new(header: HeaderId, layout: Layout, start: &[u8]) -> Self {
-        let table_bytes =
-            Bytes::copy_from_slice(&start[..Table::bytes_needed(start).min(start.len())]);
-        Self { header, layout, table: Table::parse(&table_bytes, layout.length()), table_bytes }
+        Self { header, layout, table: Arc::new(Table::parse(start, layout.length())) }
     }
 
-    pub fn digests_in(&self, namespace: Namespace) -> Vec<Digest> {
-        Table::digests_in(namespace, &self.table_bytes, self.layout.length())
-    }
-
-    /// The columns that show the blob's table, or that it has none. They lie in segment 0.
+    /// The columns that show the blob's table, or that it has none.
     pub fn start_columns(&self) -> Range<usize> {
-        self.layout.whole_columns(&(0..self.table_bytes.len().max(1)))
+        self.layout.whole_columns(&(0..self.table.as_bytes().len().max(1)))
     }
 
-    /// The columns with the table, if a proof of the payload at `bytes` needs them besides its own.
-    /// They lie in segment 0.
+    /// The columns with the table, if a proof of the payload at `bytes` needs some of them besides its own.
     pub fn table_columns(&self, bytes: &Range<usize>) -> Option<Range<usize>> {
         (bytes.start >= self.layout.column_bytes()).then(|| self.start_columns())
+    }
+
+    /// Those of them that the proof of `digest` shows: the first few, and those with its page if they lack that.
+    pub fn columns_for(&self, digest: Digest) -> (Range<usize>, Option<Range<usize>>) {
+        let (front_bytes, page) = self.table.parts_for(digest);
+        let front = self.layout.whole_columns(&(0..front_bytes));
+        match page.map(|page| self.layout.whole_columns(&page)) {
+            Some(page) if page.start > front.end => (front, Some(page)),
+            Some(page) => (0..page.end, None),
+            None => (front, None),
+        }
     }
 
     /// The numbers of the segments that hold `bytes`. A segment is a run of whole columns, and is
@@ -179,7 +179,8 @@ impl Listing {
     }
 
     fn segment_bytes(&self) -> usize {
-        SEGMENT_BYTES_MAX - SEGMENT_BYTES_MAX % self.layout.column_bytes()
+        let column = self.layout.column_bytes();
+        column * (SEGMENT_BYTES_MAX / column).max(1)
     }
 }
 
@@ -256,9 +257,9 @@ mod tests {
         #![proptest_config(ProptestConfig::with_cases(32))]
 
         #[test]
-        fn segments_are_whole_columns_and_give_back_any_bytes(length in 1..3_000_000_usize, a: usize, b: usize) {
-            let blob: Bytes = (0..length).map(|index| (index % 251) as u8).collect();
-            let listing = Listing::new(HeaderId([0; 32]), Layout::new(Side::FULL, length), &[]);
+        fn segments_are_whole_columns_and_give_back_any_bytes(length in 1..3_000_000_usize, is_tall: bool, a: usize, b: usize) {
+            let blob: Bytes = (0..2 * length).map(|index| (index % 251) as u8).collect();
+            let listing = Listing::new(HeaderId([0; 32]), Layout::new(if is_tall { Side::MIN } else { Side::FULL }, 2 * length), &[]);
             let bytes = a % length..a % length + 1 + b % (length - a % length);
             let held: Vec<_> = listing.segments_of(&bytes).map(|it| listing.segment(it)).collect();
             prop_assert!(held.iter().all(|it| listing.layout.whole_columns(it) == *it));

@@ -13,8 +13,8 @@ use larkspur_http::Party;
 use larkspur_protocol::Retrieved;
 use larkspur_rollup::bundle::{Digest, Payload, pack};
 use larkspur_wire::{
-    BAND_CUSTODIANS, Certificate, Decision, Header, Keys, Network, SLOT, SecretKey, SlotBuilder,
-    SlotInfo, Time,
+    BAND_CUSTODIANS, Certificate, Decision, FIRST_VERSION, Header, Keys, Network, SLOT, SecretKey,
+    SlotBuilder, SlotInfo, Time, ValidatorSet,
 };
 use tokio::time::{Instant, sleep};
 
@@ -85,7 +85,7 @@ impl Chain {
     pub fn of(network: Network, bug: Option<Bug>) -> Arc<Self> {
         let (slots, decisions, custody, published) = Default::default();
         let (queue, are_custodians_down, spoils_blobs) =
-            (Queue::new(network.side, network.timing), false, false);
+            (Queue::new(network.capacity(), network.timing), false, false);
         let truth = Truth {
             slots,
             decisions,
@@ -130,7 +130,10 @@ impl Chain {
         let timing = self.network.timing;
         let info =
             SlotInfo { builder, timing, ..testing::slot(slot, self.now() + timing.notice()) };
-        truth.slots.push(Arc::new(info));
+        let version = FIRST_VERSION + u8::from(self.network.blob_bytes.is_some());
+        let validators =
+            ValidatorSet::new(0, info.validators.iter()).unwrap().with_version(version);
+        truth.slots.push(Arc::new(SlotInfo { validators: validators.into(), ..info }));
     }
 
     /// Hands the builder an offer that is made at the time `offered`.
@@ -167,13 +170,13 @@ impl Chain {
 
     /// Kills the builder, which comes back with an empty queue.
     pub fn restart_builder(&self) {
-        self.truth().queue = Queue::new(self.network.side, self.network.timing);
+        self.truth().queue = Queue::new(self.network.capacity(), self.network.timing);
     }
 
     /// Hands over to a builder that has never built, and that has read the table of `blob` if it is given.
     pub fn change_builder(&self, blob: Option<&[Payload]>) {
         let (mut queue, mut truth) =
-            (Queue::new(self.network.side, self.network.timing), self.truth());
+            (Queue::new(self.network.capacity(), self.network.timing), self.truth());
         if let Some((blob, last)) = blob.zip(truth.slots.last()) {
             queue.follow(
                 last.start + SLOT,

@@ -7,6 +7,7 @@ mod durable_puts;
 mod false_listings;
 mod hot_gets;
 mod ledger;
+mod long_blobs;
 mod namespaces;
 mod not_found;
 mod notes;
@@ -157,7 +158,7 @@ impl World {
         let (chain, world) = (self.chain.clone(), self.chain.clone());
         let behind = if setup.is_clock_right { Duration::ZERO } else { setup.behind };
         let clock = Arc::new(move || world.now() - behind);
-        let archive = Archive::new(shelf.clone(), NETWORK);
+        let archive = Archive::new(shelf.clone(), chain.network);
         let ledger = Ledger::new(archive, NodeState::default(), chain.clone(), setup.volume_slots);
         let sources = std::mem::take(&mut *shelf.sources.lock().unwrap());
         let ledger = ledger
@@ -168,7 +169,7 @@ impl World {
         let namespaces = Vec::from_iter(setup.namespaces.iter().map(|name| name.parse().unwrap()));
         let wanted = Wanted::new(setup.everything, &namespaces).auditing(setup.audits);
         let port = Arc::new(Port(chain, setup.key));
-        let gateway = Gateway::new(NETWORK, ledger, port, clock, wanted, setup.patience);
+        let gateway = Gateway::new(self.chain.network, ledger, port, clock, wanted, setup.patience);
         let (gateway, mut tasks) = (Arc::new(gateway), JoinSet::new());
         tasks.spawn(gateway.keeper.clone().run());
         tasks.spawn(gateway.clone().run_puts());

@@ -185,7 +185,7 @@ fn false_listing(digest: Digest) -> Payload {
     Payload {
         namespace: None,
         digest,
-        bytes: vec![0; larkspur_rollup::bundle::payload_bytes_max(NETWORK.side)].into(),
+        bytes: vec![0; larkspur_rollup::bundle::payload_bytes_max(NETWORK.capacity())].into(),
     }
 }
 

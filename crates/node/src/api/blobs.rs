@@ -23,7 +23,8 @@ use super::session::Session;
 pub(super) fn routes(session: Arc<Session>) -> Router {
     let network = session.api.network;
     let blobs = post(give_blob).layer(DefaultBodyLimit::max(network.capacity()));
-    let payloads = post(give_payload).layer(DefaultBodyLimit::max(payload_bytes_max(network.side)));
+    let payloads =
+        post(give_payload).layer(DefaultBodyLimit::max(payload_bytes_max(network.capacity())));
     Router::new()
         .route("/chain/v1/blobs/{slot}", blobs)
         .route("/chain/v1/payloads/{slot}", payloads)
@@ -52,7 +53,8 @@ async fn give_payload(
     let digest = own.digest;
     sleep(sealing_time(&turn.info).since(system_time())).await;
     let bundle = turn.before_start(turn.own_blobs.seal(&turn.info, own)).await?;
-    let offset = Table::bytes_needed(&bundle) as u64;
+    let place = Table::parse(&bundle, bundle.len()).find(digest);
+    let offset = place.expect("a bundle lists what it was sealed for").start;
     let mut answer = turn.sign(bundle).await?;
     answer["digest"] = json!(Hex(digest.0));
     answer["offset"] = json!(Decimal(offset));

@@ -99,7 +99,7 @@ pub(super) async fn publish(
         let given = own_blobs.close(first);
         // A slot that is announced after its deadline would only use up the payloads that wait.
         if system_time() < info.deadline() && !has_rival(&machine, slot, &state) {
-            let bundle = || offers.next_blob(info.start, Vec::new()).into();
+            let bundle = || offers.next_blob(&info, Vec::new()).into();
             let input = match given {
                 Some((bytes, grid)) => Input::CommittedBlob { bytes, grid },
                 None => Input::Blob { slot, bytes: block_in_place(bundle) },

@@ -72,7 +72,7 @@ impl Archive {
 
     /// Tries a write as long as a segment. If that fails, [`Self::watch_room`] takes over.
     pub(crate) async fn probe_room(&self) {
-        let bytes = PART_BYTES.min(self.network.side.capacity_bytes());
+        let bytes = PART_BYTES.min(self.network.capacity());
         self.write_sample(bytes).await;
         self.clear_sample(bytes).await;
     }

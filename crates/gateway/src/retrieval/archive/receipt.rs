@@ -17,7 +17,7 @@ pub(crate) enum Receipt {
     All,
     /// For all that it lists in a namespace, and for the table, which proves that list.
     Namespace(Namespace),
-    /// For the evidence and segment 0, if those are kept only to prove what the table lists.
+    /// For the evidence and the table's segments, if those are kept only to prove what the table lists.
     Table,
     /// For the segment with this number, which a get has fetched from a source.
     Segment(usize),

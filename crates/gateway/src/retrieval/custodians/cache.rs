@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use larkspur_protocol::Retrieved;
-use larkspur_wire::{Decision, HeaderId, Network};
+use larkspur_wire::{Decision, HeaderId, Timing};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -42,12 +42,12 @@ struct Kept {
 }
 
 impl<C: Custodians> Cached<C> {
-    /// An empty cache before `custodians`.
-    pub fn new(custodians: C, network: &Network) -> Self {
+    /// An empty cache before `custodians`, for blobs of up to `blob_bytes`.
+    pub fn new(custodians: C, blob_bytes: usize, timing: Timing) -> Self {
         Self {
             custodians,
-            bytes_max: BLOBS_KEPT as usize * network.capacity(),
-            age_max: BLOBS_KEPT * network.timing.slot(),
+            bytes_max: BLOBS_KEPT as usize * blob_bytes,
+            age_max: BLOBS_KEPT * timing.slot(),
             reads: Mutex::default(),
             running: SharedWork::default(),
         }

@@ -10,15 +10,17 @@ use larkspur_http::ration::Claim;
 use larkspur_rollup::commitment::Commitment;
 use larkspur_wire::{Cursor, HeaderId, SlotInfo};
 
-use super::{Finder, GetRefusal, Result};
+use super::{Finder, GetRefusal, READ_BYTES_MIN, Result};
 use crate::retrieval::archive::ArchiveError;
-use crate::retrieval::parts::{PART_BYTES_MAX, Part, SignedManifest, check_header};
+use crate::retrieval::parts::{Part, SignedManifest, check_header};
 use crate::retrieval::record::Record;
 
 impl Finder {
     /// A `part` of the blob of `slot`, for a gateway that has this one as a source.
     pub async fn part(&self, party: Party, slot: u64, part: Part) -> Result<(Bytes, Claim)> {
-        let (archive, room) = (&self.ledger.archive, self.room(party, PART_BYTES_MAX).await?);
+        let archive = &self.ledger.archive;
+        let column_bytes = archive.network.capacity() / archive.network.side.half();
+        let room = self.room(party, READ_BYTES_MIN.max(column_bytes)).await?;
         let bytes = match part {
             Part::Manifest => SignedManifest::from(archive.evidence(slot).await?).encode().into(),
             Part::Segment(number) => self.archived_segment(party, slot, number).await?,

@@ -17,7 +17,7 @@ use larkspur_wire::HeaderId;
 use tokio::time::{Instant, timeout};
 
 use super::denial::Undisputed;
-use super::{Finder, GetRefusal, PATIENCE, Query, READ_BYTES_MIN, Result};
+use super::{Finder, GetRefusal, PATIENCE, PROOF_WEIGHT, Query, READ_BYTES_MIN, Result};
 use crate::retrieval::archive::ArchiveError;
 use crate::retrieval::record::Record;
 
@@ -61,7 +61,9 @@ impl Finder {
         let record = self.await_record(slot).await?;
         let listing =
             record.blob.as_ref().filter(|_| record.slot() == slot).ok_or(GetRefusal::Unknown)?;
-        let room = self.room(party, READ_BYTES_MIN).await?;
+        let room = self
+            .room(party, READ_BYTES_MIN.max(PROOF_WEIGHT * listing.start_columns().len()))
+            .await?;
         // No blob can list its own header's ID, so no audit refutes this read.
         let (digest, columns) = (Digest(listing.header.0), listing.start_columns());
         let query = Query { party, digest, place: None, needs_proof: true, asked: Instant::now() };

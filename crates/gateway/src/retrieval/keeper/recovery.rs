@@ -183,13 +183,13 @@ impl Keeper {
         let (archive, slot) = (&self.ledger.archive, record.slot());
         let Some(listing) = &record.blob else { return Ok(BTreeSet::new()) };
         let in_namespace = |namespace: &Namespace| {
-            (Receipt::Namespace(*namespace), listing.digests_in(*namespace))
+            (Receipt::Namespace(*namespace), listing.table.digests_in(*namespace))
         };
         let mut listed = Vec::from_iter(namespaces.iter().map(in_namespace));
         // No table says whose payload it is that fills a blob.
         let mut entries = listing.table.entries();
-        let whole =
-            entries.find(|(_, bytes)| !has_room_for_marker(archive.network.side, bytes.len()));
+        let whole = entries
+            .find(|(_, bytes)| !has_room_for_marker(archive.network.capacity(), bytes.len()));
         listed.extend(whole.map(|(digest, _)| (Receipt::All, vec![digest])));
         listed.retain(|(_, digests)| !digests.is_empty());
         if listed.is_empty() {

@@ -237,9 +237,11 @@ impl Ledger {
     async fn keep_for_proofs(&self, record: &Record, signed: SignedManifest) -> Option<()> {
         let (listing, manifest) = (record.blob.as_ref()?, signed.manifest.clone());
         self.keep_evidence(record, signed).await?;
-        if self.archive.segment(record.slot(), listing, 0).await.is_err() {
-            let first = self.sources.segment(manifest, listing, 0).await?;
-            self.archive.put_segment(record.slot(), 0, &first).await.ok()?;
+        for number in listing.segments_of(&listing.start_columns()) {
+            if self.archive.segment(record.slot(), listing, number).await.is_err() {
+                let segment = self.sources.segment(manifest.clone(), listing, number).await?;
+                self.archive.put_segment(record.slot(), number, &segment).await.ok()?;
+            }
         }
         self.archive.put_receipt(record.slot(), Receipt::Table).await.ok()
     }

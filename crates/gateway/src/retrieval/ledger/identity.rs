@@ -131,7 +131,7 @@ impl Ledger {
     pub async fn own(&self) -> Own {
         loop {
             if let Some(&identity) = self.identity.accepted.get() {
-                return Own { identity, side: self.archive.network.side };
+                return Own { identity, capacity: self.archive.network.capacity() };
             }
             if self.check_identity().await.is_err() {
                 sleep(RETRY_AFTER).await;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use larkspur_http::Party;
+use larkspur_rollup::bundle::Table;
 use larkspur_runtime::compute::compute;
 use larkspur_wire::Decision;
 
@@ -54,16 +55,22 @@ impl Ledger {
         self.archive.put_table(record.slot(), &table).await
     }
 
-    /// Makes the table's part of `slot` from its evidence and its first segment, in the turn of `party`.
+    /// Makes the table's part of `slot` from its evidence and its first segments, in the turn of `party`.
     pub(in crate::retrieval) async fn table_from_segment(
         &self,
         party: Option<Party>,
         slot: u64,
     ) -> Result<Bytes, ArchiveError> {
         let evidence = self.archive.evidence(slot).await?;
-        let listing = |start| Listing::new(evidence.header(), evidence.manifest.layout(), start);
-        let segment = self.archive.segment_for(party, slot, &listing(&[]), 0).await?;
-        let columns = segment.slice(listing(&segment).start_columns());
+        let layout = evidence.manifest.layout();
+        let blob = Listing::new(evidence.header(), layout, &[]);
+        let segment = |number| self.archive.segment_for(party, slot, &blob, number);
+        let first = segment(0).await?;
+        let columns = layout.whole_columns(&(0..Table::bytes_needed(&first).max(1)));
+        let columns = match columns.end <= first.len() {
+            true => first.slice(columns),
+            false => blob.gather(&columns, segment).await?,
+        };
         let table = compute(columns.len(), move || encode_table(evidence, columns)).await;
         table.map(Bytes::from).ok_or(ArchiveError::Missing)
     }

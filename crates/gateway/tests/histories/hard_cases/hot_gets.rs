@@ -29,7 +29,11 @@ impl Custodians for Counted {
 #[tokio::test(start_paused = true)]
 async fn gets_share_what_has_been_read_of_the_same_blob_within_bounds() {
     let (world, reads) = (World::new().await, Arc::new(AtomicUsize::new(0)));
-    let cached = Cached::new(Counted(world.chain.clone(), reads.clone()), &NETWORK);
+    let cached = Cached::new(
+        Counted(world.chain.clone(), reads.clone()),
+        NETWORK.capacity(),
+        NETWORK.timing,
+    );
     let mut blobs = Vec::new();
     for step in 1..=3 {
         let bytes = Bytes::from_iter((0..30_000_u32).map(|index| (index * step % 251) as u8));

@@ -87,7 +87,7 @@ impl World {
             let is_accepted = rng.random_bool(0.95) && !outage.contains(&slot);
             Slot { info: Arc::new(info), builder, is_accepted }
         }));
-        let queues = (0..=builder).map(|_| Queue::new(network.side, timing).into()).collect();
+        let queues = (0..=builder).map(|_| Queue::new(network.capacity(), timing).into()).collect();
         let decided_after =
             timing.slot().mul_f64(*[0.3, 0.3, 0.9, 1.25, 3.25].choose(rng).unwrap());
         let blobs = Mutex::default();

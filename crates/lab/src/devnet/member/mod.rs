@@ -132,12 +132,11 @@ pub fn run_member(config: &str) -> Result<()> {
 
     let handle = runtime.handle();
     if let Who::Builder(builder) = who {
-        let (population, handle) = (population.clone(), handle.clone());
+        let (participants, handle) = (participants.clone(), handle.clone());
         let address = participants.contact(who).expect("a builder has a contact").address;
-        let side = participants.chain().network.side;
         let offers = OfferServer::start(
             address,
-            (side, population.timing()),
+            (population.network(), None),
             &seed,
             Gateways::Any,
             small_blob_bytes(&population),
@@ -149,7 +148,7 @@ pub fn run_member(config: &str) -> Result<()> {
             Ok(())
         });
         following.map_err(doing("starting a thread"))?;
-        thread::spawn(move || supply_blobs(&population, builder, clock, &offers, &handle));
+        thread::spawn(move || supply_blobs(&participants, builder, clock, &offers, &handle));
     }
     let sign = |node| signing::start(&config, &participants, (node, &seed), handle.clone());
     let signing = plan.term_slots.and(who.node()).map(sign).transpose()?;
@@ -243,12 +242,13 @@ fn small_blob_bytes(population: &Population) -> usize {
 /// Gives a builder the blob of each of its slots, as that slot starts. It is the scenario's,
 /// with any payloads that gateways have offered laid over its start.
 fn supply_blobs(
-    population: &Population,
+    participants: &Participants,
     builder: u32,
     clock: Clock,
     offers: &OfferServer,
     handle: &Handle<dyn Machine>,
 ) {
+    let population = participants.population();
     // A builder that has been up for a while has its memory. A virtual machine is slow to give it.
     black_box(vec![1_u8; BUILDER_BLOBS_OF_MEMORY * population.network().capacity()]);
     let now = clock.now();
@@ -260,7 +260,7 @@ fn supply_blobs(
         clock.sleep_until(population.slot_start(slot) - population.timing().notice() / 4);
         let filler = population.blob(slot);
         clock.sleep_until(population.slot_start(slot));
-        let bytes = offers.next_blob(clock.boot() + population.slot_start(slot), filler).into();
+        let bytes = offers.next_blob(&participants.chain().slot(slot), filler).into();
         if handle.input(Input::Blob { slot, bytes }).is_err() {
             return;
         }

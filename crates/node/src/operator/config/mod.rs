@@ -277,6 +277,22 @@ impl Config {
             (is_rate(link.down_mbit), "link.down_mbit", rate),
             (gateway.read_mbit.is_none_or(is_rate), "gateway.read_mbit", rate),
             (
+                gateway
+                    .memory_mib
+                    .is_none_or(|mib| mebibytes(mib) >= larkspur_gateway::Memory::BYTES_MIN),
+                "gateway.memory_mib",
+                "must be 384 or more",
+            ),
+            (
+                self.builder.memory_mib.is_none_or(|mib| {
+                    mebibytes(mib)
+                        >= (64 << 20)
+                            .max(larkspur_builder::OfferServer::MEMORY_BLOBS_MIN * net.capacity())
+                }),
+                "builder.memory_mib",
+                "must hold four blobs, and be 64 or more",
+            ),
+            (
                 !self.archive.is_mistyped(),
                 "archive.location",
                 "expected a folder, or s3://BUCKET/PREFIX. Nothing expands `~` or `$`. If a folder of \
@@ -316,6 +332,11 @@ impl Config {
         let broken = rules.into_iter().find(|(holds, ..)| !holds);
         broken.map_or(Ok(()), |(_, key, problem)| Err(InvalidSetting::new(key, problem)))
     }
+}
+
+/// The bytes in so many MiB.
+pub(super) fn mebibytes(mib: u32) -> usize {
+    (mib as usize) << 20
 }
 
 #[cfg(test)]

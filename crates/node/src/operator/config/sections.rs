@@ -189,6 +189,8 @@ pub struct Gateway {
     pub read_mbit: Option<f64>,
     /// How long clients will wait for a put. One that would take longer is refused at once.
     pub patience_s: u64,
+    /// The memory for payloads. By default it is twelve blobs of at least 32 MiB. No payload is longer than a twelfth of it.
+    pub memory_mib: Option<u32>,
     /// The longest payload that is taken under a Keccak commitment.
     pub keccak_bytes_max: usize,
     /// The most data in a frame that is taken from an OP Stack batcher. Other payloads have no such limit.
@@ -215,7 +217,7 @@ pub struct Gateway {
     pub clients: Vec<Client>,
     /// With this table, the gateway also serves Arbitrum Nitro's `daprovider` API at `/nitro`.
     ///
-    /// A Nitro chain can then post a certificate of at most 501 bytes to Ethereum in place of each
+    /// A Nitro chain can then post a certificate of at most 661 bytes to Ethereum in place of each
     /// batch. It is off because it needs a deployed contract, a trusted Ethereum node and an archive
     /// of every payload, and has not been run against Nitro itself. Turn it on for each gateway that
     /// a Nitro node uses. See `journal/nitro.md`.
@@ -229,6 +231,7 @@ impl Default for Gateway {
             nodes: Vec::new(),
             read_mbit: None,
             patience_s: larkspur_gateway::DEFAULT_PATIENCE.as_secs(),
+            memory_mib: None,
             keccak_bytes_max: OP_NODE_INPUT_BYTES_MAX,
             frame_bytes_max: OP_NODE_FRAME_BYTES_MAX,
             concurrent_frames: false,
@@ -330,6 +333,8 @@ pub struct Builder {
     /// free, so a stranger could take any share of the blobs. Turn it on only for a test network,
     /// or behind a firewall. See `journal/overload.md`.
     pub open: bool,
+    /// The memory for payloads that wait or are on their way in. By default it is 14 blobs.
+    pub memory_mib: Option<u32>,
 }
 
 /// The table `[log]`: what is written to standard error.

@@ -1,6 +1,6 @@
 //! Listings, and true and forged proofs of payloads and of their bytes.
 
-use larkspur_rollup::bundle::{Digest, ENTRIES_MAX};
+use larkspur_rollup::bundle::{Digest, PAYLOADS_MAX, PLAIN_ENTRIES_MAX, Payload, pack};
 use larkspur_settlement::{Listings, NitroCertificate, PayloadProof, keccak, open_payload};
 use serde_json::{Value, json};
 
@@ -24,7 +24,8 @@ impl Published {
     fn new(length: usize, count: usize) -> Self {
         let payload = noise("batch", length);
         let others = (1..count).map(|index| index.to_string().into_bytes());
-        let blob = bundle(&Vec::from_iter(others.chain([payload.clone()])));
+        let (all, mut blob) = (others.chain([payload.clone()]), Vec::new());
+        pack(&Vec::from_iter(all.map(|bytes| Payload::new(bytes.into()))), &mut blob);
         let listings = Listings::of_blob(SLOT, HEADER, &blob);
         let proof = listings.prove(Digest::of(&payload)).expect("it is listed");
         Self { payload, proof, certificate: hex(Office::small(1).certify(listings.subject(), &[])) }
@@ -91,7 +92,8 @@ pub fn verify_payload() -> Plan {
     let mut plan = usual.plan(json!({"digest": hex(usual.proof.digest().0), "proof": hex(&proof)}));
     plan.valid("one of three payloads", json!({}));
     plan.valid("the only payload", Published::new(1, 1).instead(json!({})));
-    plan.valid("one of 2,048 payloads", Published::new(600, ENTRIES_MAX).instead(json!({})));
+    plan.valid("one of 2,048 payloads", Published::new(600, PLAIN_ENTRIES_MAX).instead(json!({})));
+    plan.valid("one of 65,536 payloads", Published::new(600, PAYLOADS_MAX).instead(json!({})));
 
     let mut unproven = |name, set| plan.invalid("false", name, set);
     let mut withheld = Published::new(601, 3).instead(json!({}));
