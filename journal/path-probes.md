@@ -20,7 +20,7 @@ A builder whose last three blobs have failed now fails the check `delivery`. It 
 
 ## The sizes that a new format needs
 
-**Blobs still do not pass a path under 1,469 bytes that drops fragments.** These are the payloads that would fit (*derived*):
+In version 1, blobs do not pass a path under 1,469 bytes that drops fragments. These are the payloads that would fit (*derived*):
 
 | Path | IPv4 | IPv6 |
 |---|---|---|
@@ -36,6 +36,7 @@ A builder whose last three blobs have failed now fails the check `delivery`. It 
 | `Cells`, a pair: 1,055 and a path | 1,311 | Fits | Single cells (831), or a shorter path |
 | `Fetch` for 16 datagrams | 1,234 | Fits | 79 bytes of padding for each, not 80 |
 
-So 1,400 needs only `SEED_SHARD_BYTES_MAX = 1280`, and `DATAGRAM_BYTES_MAX = 1352` for the lists that fill a datagram. The lab's `links.mtu` can then test it.
+Version 2 has the sizes for 1,400: shards of 1,280, and no datagram over 1,352. A strand then takes 55 datagrams and 73,755 bytes with IPv4's headers, for 50 and 73,450 (*derived*). This table missed
+the pages of side 1,024, and those of [tall grids](tall-grid.md). The simulator now asserts the limit for every datagram of an honest party. A path of 1,280 would need new pieces, pages and pairs, so there the node names the path.
 
 **Test.** `narrow_paths` in `tests/operator_cases`.

@@ -1,7 +1,7 @@
 //! The builder's source of strands.
 //!
 //! The first strands are the blob itself, so seeding can start at once. Parity is made only when
-//! it is asked for, a block about as large as the blob at a time, and old blocks are dropped.
+//! it is asked for, a block at a time, and old blocks are dropped.
 
 use std::collections::VecDeque;
 use std::fmt;
@@ -21,6 +21,10 @@ const BLOCKS_KEPT: usize = 2;
 /// The fewest strands that are coded at once, so that a tiny blob does not go to the thread pool
 /// for every strand.
 const BLOCK_STRANDS_MIN: usize = 64;
+
+/// The most strands that are coded at once: 256 MiB. A block as long as a tall blob would keep the link
+/// waiting for its fresh memory, which takes longer than the transforms that shorter blocks repeat.
+const BLOCK_STRANDS_MAX: usize = 4096;
 
 /// A run of parity strands, held as the run of shards of each data column.
 struct Block {
@@ -106,7 +110,7 @@ impl StrandEncoder {
 
     fn code_block_with(&self, strand: usize) -> Block {
         let (needed, shard_bytes) = (self.layout.needed(), self.layout.shard_bytes());
-        let size = needed.next_power_of_two().max(BLOCK_STRANDS_MIN);
+        let size = needed.next_power_of_two().clamp(BLOCK_STRANDS_MIN, BLOCK_STRANDS_MAX);
         let start = strand - (strand - needed) % size;
         let encode = |column| {
             code::encode(needed, shard_bytes, self.data_column(column), start..start + size)

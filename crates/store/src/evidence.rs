@@ -31,7 +31,7 @@ const BAD_ENCODING: Kind =
     Kind { offence: Offence::BadEncoding, extension: "bad-encoding", files_max: 32 };
 
 /// More than any evidence takes.
-const BYTES_MAX: usize = 1 << 28;
+const BYTES_MAX: usize = 2 * larkspur_grid::BLOB_BYTES_MAX;
 
 fn file_name(slot: u64, offence: Offence) -> String {
     let kind = if offence == Offence::Equivocation { EQUIVOCATION } else { BAD_ENCODING };
