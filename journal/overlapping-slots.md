@@ -8,7 +8,7 @@ had 0 of 40 verdicts on time (real, 8 validators). 200 MB/s at 1 Gbit/s needs li
 ## Why the notice is at most one slot
 
 A MAC key is that of the sender's latest slot, and a recipient accepts its own and the two beside it. A notice of one slot keeps at most one slot announced and not begun. So that rule, the builder's
-one open slot for the chain's own data, and a gateway's "has begun" all stand. A longer notice would let a chain use fresher finality nowhere: slot `n` must take its randomness from slot `n − ⌈(notice + deadline) / slot⌉` in any case.
+one open slot for the chain's own data, and a gateway's "has begun" all stand. Slot `n` takes its randomness from slot `n − ⌈(notice + deadline) / slot⌉`, which is at most three back.
 
 ## What assumed one slot
 
@@ -37,7 +37,7 @@ go first, then each slot's needed bulk in order, and the unbounded kinds last.
 A builder whose link is too slow for the worst case still falls behind, but by no more than the overlap, since its seeding ends with the deadline. In `overlap` (scaled down to grid 64, one seed) the members' p99 was 1,248 ms
 in a slot after an idle one, and 2,054 to 2,829 ms in the others, of 5,000. The last rows were synced at 6,445 ms, which is after their slot's end.
 
-The disk serves in the order of arrival. A verdict has a thread of its own, and saves of two slots change places only if the later slot is complete first.
+A real process starts the earliest slot's waiting job first, and interrupts none. The simulator runs jobs in the order of arrival. The disk serves in the order of arrival. A verdict has a thread of its own, and saves of two slots change places only if the later slot is complete first.
 
 ## The order of puts
 

@@ -243,6 +243,31 @@ fn timers_jobs_and_calls_all_wake_the_loop() {
     assert_eq!(handle.ask(|_, _| ()), Err(Stopped));
 }
 
+#[test]
+fn a_free_worker_takes_the_earliest_slots_job() {
+    let (handle, news) = start("127.0.0.1:0", |_, _| {});
+    let (begun, (release, held)) = (crossbeam_channel::unbounded(), crossbeam_channel::unbounded());
+    let compute = |job| {
+        handle.ask(|echo, _| echo.outputs.push_back(Output::Compute(job))).unwrap();
+        while !handle.ask(|echo, _| echo.outputs.is_empty()).unwrap() {}
+    };
+    for _ in 0..rayon::current_num_threads() {
+        let (begin, held) = (begun.0.clone(), held.clone());
+        compute(Job::new(Work::default(), move || {
+            begin.send(()).unwrap();
+            _ = held.recv();
+            "held"
+        }));
+        begun.1.recv().unwrap();
+    }
+    for (slot, name) in [(u64::MAX, "archive"), (8, "later"), (7, "first"), (7, "second")] {
+        compute(Job::new(Work::default(), move || name).for_slot(slot));
+    }
+    release.send(()).unwrap();
+    let order = Vec::from_iter(news.iter().take(5));
+    assert_eq!(order, ["held", "first", "second", "later", "archive"]);
+}
+
 /// A socket that is never empty, and a clock that moves on by 10 µs with each datagram read.
 #[derive(Default)]
 struct Torrent {

@@ -1,12 +1,15 @@
 //! The threads that keep syncs and long computations off the packet path.
 
+use std::collections::VecDeque;
 use std::io;
+use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, SyncSender, TrySendError};
 use std::time::{Duration, Instant};
 
 use larkspur_protocol::{DiskError, DiskReply, DiskRequest, Input, Job};
 use larkspur_store::{Sealer, Store};
 use larkspur_wire::Time;
+use parking_lot::Mutex;
 
 use super::handle::Handle;
 use super::heap;
@@ -50,13 +53,15 @@ pub(super) struct Workers<M: ?Sized> {
     handle: Handle<M>,
     /// The threads of the verdict log, of the custody store and of the scrubber.
     disks: Option<[DiskThread; 3]>,
+    /// The jobs that no worker has begun, the earliest slot's first.
+    jobs: Arc<Mutex<VecDeque<Job>>>,
     /// What bars a slot on the caller's thread. Without it, that waits its turn at the verdict log.
     pub(super) sealer: Option<Sealer>,
 }
 
 impl<M: ?Sized + 'static> Workers<M> {
     pub(super) fn new(handle: Handle<M>) -> Self {
-        Self { handle, disks: None, sealer: None }
+        Self { handle, disks: None, jobs: Arc::default(), sealer: None }
     }
 
     pub(super) fn attach(&mut self, disks: Disks) -> io::Result<()> {
@@ -85,10 +90,17 @@ impl<M: ?Sized + 'static> Workers<M> {
         }
     }
 
-    /// Runs `job` on rayon's global pool, whose threads are started by the first job.
+    /// Runs `job` on rayon's global pool, whose threads are started by the first job. A worker that
+    /// becomes free takes the job whose slot is the earliest.
     pub(super) fn compute(&self, job: Job) {
-        let handle = self.handle.clone();
-        rayon::spawn(move || _ = handle.input(Input::Computed(job.run())));
+        let mut waiting = self.jobs.lock();
+        let place = waiting.partition_point(|earlier| earlier.slot <= job.slot);
+        waiting.insert(place, job);
+        let (handle, jobs) = (self.handle.clone(), self.jobs.clone());
+        rayon::spawn(move || {
+            let job = jobs.lock().pop_front().expect("each job has a turn");
+            _ = handle.input(Input::Computed(job.run()));
+        });
     }
 
     /// Waits for the requests that the disks have been given, unless they hang.

@@ -218,13 +218,20 @@ impl Output {
 pub struct Job {
     /// What it costs, summed over all cores.
     pub work: Work,
+    /// The live slot that waits for it, or the greatest number if none does. The least should go first.
+    pub slot: u64,
     run: Box<dyn FnOnce() -> Box<dyn Any + Send> + Send>,
 }
 
 impl Job {
     /// A job that yields a `T`.
     pub fn new<T: Any + Send>(work: Work, run: impl FnOnce() -> T + Send + 'static) -> Self {
-        Self { work, run: Box::new(|| Box::new(run())) }
+        Self { work, slot: u64::MAX, run: Box::new(|| Box::new(run())) }
+    }
+
+    /// The same job, for which the live `slot` waits.
+    pub fn for_slot(self, slot: u64) -> Self {
+        Self { slot, ..self }
     }
 
     /// Does the work, on the current `rayon` pool.

@@ -6,9 +6,9 @@ use larkspur_grid::Axis;
 use larkspur_protocol::{
     Builder, DiskReply, Endpoint, Input, LinkRates, LogEnd, Machine, Node, Output, Setup,
 };
-use larkspur_wire::{Hello, Message, Time, seeding};
+use larkspur_wire::{Cookie, Datagram, Hello, Message, Time, seeding};
 
-use crate::support::{Fixtures, Population, Sent, TestNet, Who, blob, ms};
+use crate::support::{Fixtures, LINK, Population, Sent, TestNet, Who, blob, ms};
 
 const NODES: usize = 24;
 const BUILDER: Who = NODES;
@@ -234,4 +234,31 @@ fn no_sync_is_timed_just_before_an_earlier_verdict() {
         }
         assert!(net.hosts[0].disk.timings >= 5);
     }
+}
+
+/// Its uplink is too slow for one slot's relaying, so it is never idle.
+#[test]
+fn a_node_that_is_always_busy_serves_readers() {
+    let mut net = TestNet::running_in(Population::new(NODES).with_timing([3000, 6000, 3000]));
+    let link = LinkRates { up_bits_per_s: 100_000, ..LINK };
+    let setup = Setup { link, ..net.population.setup(0, |_| true) };
+    net.start(0, Endpoint::new(setup, Node::new(<_>::default())));
+    let (reader, request) =
+        (([192, 0, 2, 1], 1).into(), Message::FetchPages { slot: 0, first: 0, count: 1 });
+    let (mut cookie, mut pages) = (Cookie::default(), 0);
+    for slot in 0..12 {
+        net.publish(slot, blob(slot as u8));
+        net.announce(slot + 1);
+        for _ in 0..if slot < 4 { 0 } else { 6 } {
+            net.deliver(reader, 0, Datagram::Request(cookie, request.clone()).encode());
+            net.run_for(ms(500));
+            for answer in net.take_sent(reader) {
+                match answer.datagram() {
+                    Datagram::Cookie(new) => cookie = new,
+                    _ => pages += usize::from(matches!(answer.message(), Some(Message::Page(_)))),
+                }
+            }
+        }
+    }
+    assert!(pages >= 4, "{pages}");
 }

@@ -175,7 +175,7 @@ fn compute(
     run: impl FnOnce() -> Step + Send + 'static,
 ) {
     let slot = known.slot();
-    env.compute(Job::new(work, move || Rebuilt { slot, columns: Columns(run()) }));
+    env.compute(Job::new(work, move || Rebuilt { slot, columns: Columns(run()) }).for_slot(slot));
 }
 
 /// What it costs to check so many `columns`.
