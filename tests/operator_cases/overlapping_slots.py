@@ -9,9 +9,9 @@ import json
 import os
 import time
 from typing import Any
+from unittest import mock
 
 import by_hand
-import fleet as fleets
 from fleet import FaultyChain, Fleet
 from harness import call, check, passed, wait_for
 
@@ -30,8 +30,8 @@ class OverlappingFleet(Fleet):
 
 
 by_hand.TIMING = "slot_ms = 2000\ndeadline_ms = 4000\nnotice_ms = 2000"
-setattr(fleets, "FaultyChain", RejectingChain)
-fleet = OverlappingFleet(size=5, gateways=0, meet_first=True)
+with mock.patch("fleet.FaultyChain", RejectingChain):
+    fleet = OverlappingFleet(size=5, gateways=0, meet_first=True)
 gateway, reader = fleet.add_gateway("gateway"), fleet.add_gateway("reader")
 fleet.wait_until_ready([gateway, reader])
 
@@ -60,7 +60,8 @@ check([each for listing in listings for each in listing["commitments"]] == commi
 check(len(slots) > 1 and all(slot % 3 != 2 for slot in slots), f"in accepted blobs only: {slots}")
 for commitment, payload in zip(commitments, payloads.values()):
     wait_for("the other gateway serves a put", lambda: call(reader.port, f"/get/{commitment}") == (200, payload))
-wait_for("it gives a 404 for what was never put", lambda: call(reader.port, f"/get/0x00{os.urandom(32).hex()}")[0] == 404)
+never_put = f"/get/0x00{os.urandom(32).hex()}"
+wait_for("it gives a 404 for what was never put", lambda: call(reader.port, never_put)[0] == 404)
 fleet.wait_until_ready(fleet.nodes)
 check(fleet.nodes[4].metric("custody_lost_slots") == 0, "the node that lost its disk has its custody back")
 starts = [int(slot["start_unix_us"]) for slot in fleet.chain.slots]
