@@ -5,6 +5,9 @@ had 0 of 40 verdicts on time (real, 8 validators). 200 MB/s at 1 Gbit/s needs li
 
 **The design.** A deadline may be two slots after the start. The notice stays at most one slot, and no datagram changes.
 
+With 2 s slots, 8 validators, 32 MiB and links of 1 Gbit/s (simulated, one seed, four slots), no member was on time before. Now all are, with a p99 of 817 ms under a deadline of 1 s, which is the gain of
+[the later give-up](giving-up-later.md), and 808 ms under one of 3 s. On real processes the full blob failed with both, as it did before, on a machine with a load of 125 whose sockets dropped most packets. That measure remains to be repeated.
+
 ## Why the notice is at most one slot
 
 A MAC key is that of the sender's latest slot, and a recipient accepts its own and the two beside it. A notice of one slot keeps at most one slot announced and not begun. So that rule, the builder's
@@ -20,7 +23,7 @@ one open slot for the chain's own data, and a gateway's "has begun" all stand. S
 | It answered nobody while seeding | Colluders keep it seeding, so it would never have met a new validator. | Four datagrams for each validator pass once its next slot is announced. |
 | The archive pinned one slot's columns, and owed rows in the current slot only | Rows are due when their slot is no longer current. | Every running slot |
 | The newest download won | A later slot took the link from a member's vote. | A slot before its deadline keeps it. |
-| Readers, repair, handovers and cookies waited for an idle uplink | Colluders can keep it full. | Shares of 5%, and the hellos' share |
+| Readers, repair, handovers and cookies waited for an idle uplink | Colluders can keep it full. | Shares of 5%, and the hellos' share. A busy node in virtual time served 4 pages with them, and none without. |
 | Discovery, checks and signers waited until no slot was being decided | They would have waited for good. | The last second before each start is free. Signers do not wait, and rely on their low priority. |
 | Each slot had the disk timed at fixed ages | With 3 s and 5 s, one timing began 50 ms before the earlier slot gave up, so its verdict would take two syncs. | A timing waits for that verdict. |
 | One unsigned vote was kept for a new stream | A break could cost a vote. | One for each slot |

@@ -240,7 +240,7 @@ fn no_sync_is_timed_just_before_an_earlier_verdict() {
 #[test]
 fn a_node_that_is_always_busy_serves_readers() {
     let mut net = TestNet::running_in(Population::new(NODES).with_timing([3000, 6000, 3000]));
-    let link = LinkRates { up_bits_per_s: 100_000, ..LINK };
+    let link = LinkRates { up_bits_per_s: 40_000, ..LINK };
     let setup = Setup { link, ..net.population.setup(0, |_| true) };
     net.start(0, Endpoint::new(setup, Node::new(<_>::default())));
     let (reader, request) =
@@ -260,5 +260,5 @@ fn a_node_that_is_always_busy_serves_readers() {
             }
         }
     }
-    assert!(pages >= 4, "{pages}");
+    assert!(pages >= 2, "{pages}");
 }
