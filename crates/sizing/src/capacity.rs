@@ -13,14 +13,18 @@ use larkspur_protocol::tuning::blobs::PIECE_OVERHEAD;
 use larkspur_protocol::tuning::roll_call::POLL_GAP_MIN;
 use larkspur_protocol::{LinkRates, is_count_sure};
 use larkspur_verdict::DOWN_MAX;
-use larkspur_wire::{Network, Timing, Validator, ValidatorSet, column_bands, seeding};
+use larkspur_wire::{
+    Network, Timing, Validator, ValidatorSet, column_bands, seeding, shares_blobs,
+};
+
+use crate::shares::{Straight, builder_rate, talk_rate};
 
 /// The part of a slot in which pieces can be relayed. The rest goes to hops, samples and syncs.
 const RELAYING_TIME: Duration = Duration::from_secs(2);
 /// The part of a slot in which the builder's strands can still lead to a verdict.
-const SEEDING_TIME: Duration = Duration::from_millis(2500);
+pub(crate) const SEEDING_TIME: Duration = Duration::from_millis(2500);
 /// Bytes on the link for each byte of a strand.
-const STRAND_OVERHEAD: f64 = 1.1;
+pub(crate) const STRAND_OVERHEAD: f64 = 1.1;
 /// The number of validators beyond which bands can be split no further, so that each one more costs everybody.
 const LARGE_FROM: u32 = 16_384;
 /// How many validators beyond that cost one more copy of a band, up and down. A piece takes longer to reach all mates, and
@@ -29,7 +33,7 @@ const VALIDATORS_PER_COPY: [f64; 2] = [5000.0, 12_000.0];
 /// The part of a slot in which a member can send polls and take in yeses.
 const COUNTING_TIME: Duration = Duration::from_secs(2);
 /// The bits that a poll or a "yes" takes on the link.
-const YES_BITS: f64 = 8.0 * 80.0;
+pub(crate) const YES_BITS: f64 = 8.0 * 80.0;
 /// The share of the stake that a member of a large set polls, richest first, if the colluders keep quiet.
 const POLLED_SHARE: f64 = 0.75;
 
@@ -103,13 +107,89 @@ pub fn has_time_to_poll(network: &Network, set: &ValidatorSet) -> bool {
     set.duties(network).is_none() || polling_s() <= usable_s(network, COUNTING_TIME.as_secs_f64())
 }
 
-/// The least link with which `validator` keeps up in `set`, whether or not that has stakes.
+/// The least link with which `validator` keeps up in `set`, and does its stake's part of the sending.
 pub fn link_in_set(network: &Network, set: &ValidatorSet, validator: Validator) -> LinkRates {
-    link_among(network, set, validator, as_many_equals(set))
+    Needs::of(network, set).with_part(validator)
 }
 
-/// [`link_in_set`], where `set` is known to be [as much work](as_many_equals) as so many `equals`.
-pub(crate) fn link_among(
+/// The links that the validators of one set need.
+pub(crate) struct Needs<'a> {
+    network: &'a Network,
+    set: &'a ValidatorSet,
+    equals: u32,
+    straight: Option<Straight>,
+}
+
+impl<'a> Needs<'a> {
+    pub fn of(network: &'a Network, set: &'a ValidatorSet) -> Self {
+        Self { network, set, equals: as_many_equals(set), straight: Straight::of(network, set) }
+    }
+
+    /// The link below which `validator` is late, whatever links the others have.
+    fn least(&self, validator: Validator) -> LinkRates {
+        let Self { network, set, .. } = *self;
+        if let Some((straight, index)) = self.straight.as_ref().zip(set.index_of(validator)) {
+            return straight.least_link(index);
+        }
+        let relaying = relaying_link(network, set, validator, self.equals);
+        let is_shared = shares_blobs(set.version(), network.colluders_max);
+        let talk = if is_shared { talk_rate(network, set) as u64 } else { 0 };
+        // The rates for relaying allow for the rest, unless the grid is small.
+        let with_talk = |rate: u64| rate.max(rate / 2 + talk);
+        LinkRates::new(with_talk(relaying.up_bits_per_s), with_talk(relaying.down_bits_per_s))
+    }
+
+    /// The same with its part of the sending. If everybody has that, the uplinks are enough whoever is out.
+    pub fn with_part(&self, validator: Validator) -> LinkRates {
+        let share = self.set.stake(validator) as f64 / self.set.total_stake() as f64;
+        let all = self.straight.as_ref().map_or(0.0, Straight::uplinks);
+        let (least, part) = (self.least(validator), all * share / honest_share(self.network));
+        LinkRates::new(least.up_bits_per_s.max(part as u64), least.down_bits_per_s)
+    }
+
+    /// How many lanes a validator with this `link` can keep.
+    fn lanes_carried(&self, link: LinkRates) -> u64 {
+        let relayed = || {
+            let lane = band_link(self.network, self.network.bands(self.set), self.equals);
+            let talk =
+                talk_rate(self.network, self.set) as u64 + count_rate(self.network, self.equals);
+            link.down_bits_per_s.saturating_sub(talk) / lane.down_bits_per_s.max(1)
+        };
+        self.straight.as_ref().map_or_else(relayed, |straight| straight.lanes_carried(link))
+    }
+
+    /// Checks that `validator` has the [least](Self::least) link.
+    fn check(&self, validator: Validator, link: LinkRates) -> Result<(), Shortfall> {
+        let Self { network, set, .. } = *self;
+        check_honest_share(network, set.len() as u32)?;
+        let least = self.least(validator);
+        if link.up_bits_per_s >= least.up_bits_per_s
+            && link.down_bits_per_s >= least.down_bits_per_s
+        {
+            return Ok(());
+        }
+        let (side, kept) = (network.side.get(), bands_by_stake(network, set, validator));
+        let columns = usize::from(kept.unwrap_or(1)) * side / usize::from(network.bands(set));
+        let who = match set.is_staked() {
+            true => format!(
+                "a validator with {:.3}% of the stake",
+                100.0 * set.stake(validator) as f64 / set.total_stake() as f64
+            ),
+            false => format!("each of {} validators", set.len()),
+        };
+        let whose = format!("{who} keeps {columns} of the {side} columns, and so");
+        let needs = |network: &Network| Needs::of(network, set).least(validator);
+        check_rate(network, Resource::Uplink, &whose, link.up_bits_per_s, |network| {
+            needs(network).up_bits_per_s
+        })?;
+        check_rate(network, Resource::Downlink, &whose, link.down_bits_per_s, |network| {
+            needs(network).down_bits_per_s
+        })
+    }
+}
+
+/// The link of `validator` where pieces are relayed, if `set` is [as much work](as_many_equals) as so many `equals`.
+fn relaying_link(
     network: &Network,
     set: &ValidatorSet,
     validator: Validator,
@@ -141,16 +221,32 @@ pub fn advised_lanes_max(
     link_of: impl Fn(Validator) -> LinkRates,
 ) -> Option<NonZeroU8> {
     let duties = set.duties(network)?;
-    let lane_bits = band_link(network, duties.bands(), 0).down_bits_per_s / 2;
+    let needs = Needs::of(network, set);
     let too_many = |(index, &validator)| {
-        let carried = link_of(validator).down_bits_per_s / lane_bits;
+        let carried = needs.lanes_carried(link_of(validator));
         (carried < duties.bands_at(index).into()).then_some(carried as u8)
     };
-    let cap = NonZeroU8::new(set.numbers().iter().enumerate().filter_map(too_many).min()?)?;
-    let capped = set.clone().with_lanes_max(Some(cap));
-    let under_cap = capped.duties(network)?;
-    let is_heeded = (0..set.len()).all(|index| under_cap.bands_at(index) <= cap.get().into());
-    (is_heeded && is_count_sure(network, &capped)).then_some(cap)
+    let carried = set.numbers().iter().enumerate().filter_map(too_many).min()?;
+    let cap =
+        NonZeroU8::new(carried).filter(|_| shares_blobs(set.version(), network.colluders_max))?;
+    is_count_sure(network, &set.clone().with_lanes_max(Some(cap))).then_some(cap)
+}
+
+/// Checks that the honest validators of `set` can pass a count under the cap that it names.
+pub fn check_cap(network: &Network, set: &ValidatorSet) -> Result<(), Shortfall> {
+    let is_sure = |cap| is_count_sure(network, &set.clone().with_lanes_max(NonZeroU8::new(cap)));
+    let heeded = set.lanes_max().filter(|_| shares_blobs(set.version(), network.colluders_max));
+    let Some(cap) =
+        heeded.filter(|_| set.count_limits(network).is_some() && !is_count_sure(network, set))
+    else {
+        return Ok(());
+    };
+    let enough = (cap.get()..=64).find(|&cap| is_sure(cap)).unwrap_or(64);
+    let advice = format!(
+        "the honest cannot pass a count if nobody keeps more than {cap} lanes: have the chain raise \
+         `lanes_max` to {enough}"
+    );
+    Err(Shortfall { resource: Resource::HonestShare, advice })
 }
 
 /// Checks that every validator of `set` can keep the promises, with the link that `link_of` gives.
@@ -159,49 +255,47 @@ pub fn check_all(
     set: &ValidatorSet,
     link_of: impl Fn(Validator) -> LinkRates,
 ) -> Result<(), Shortfall> {
-    set.numbers()
-        .iter()
-        .try_for_each(|&validator| check_in_set(network, set, validator, link_of(validator)))
+    let needs = Needs::of(network, set);
+    check_cap(network, set)?;
+    set.numbers().iter().try_for_each(|&validator| needs.check(validator, link_of(validator)))
 }
 
-/// Checks that `validator` can keep the promises in `set` with this `link`.
+/// Checks that the validators of `set` who are honest and up can do the sending, with so many `bits_per_s` together.
+/// Only where pieces go straight does that ask more than [each one's own check](check_in_set).
+pub fn check_uplinks(
+    network: &Network,
+    set: &ValidatorSet,
+    bits_per_s: u64,
+) -> Result<(), Shortfall> {
+    let needs = |network: &Network| {
+        Straight::of(network, set).map_or(0, |straight| straight.uplinks() as u64)
+    };
+    check_rate(network, Resource::Uplink, "the set, without those who are out,", bits_per_s, needs)
+}
+
+/// Checks that `validator` can keep the promises in `set` with this `link`, if the others' links are enough.
 pub fn check_in_set(
     network: &Network,
     set: &ValidatorSet,
     validator: Validator,
     link: LinkRates,
 ) -> Result<(), Shortfall> {
-    let Some(kept) = bands_by_stake(network, set, validator) else {
-        return check_custodian(network, set.len() as u32, link).map_err(|mut shortfall| {
-            let equals = ValidatorSet::staked(0, set.iter().map(|member| (member, 1)));
-            let equals = equals.map(|equals| equals.with_version(set.version()));
-            if shortfall.resource != Resource::HonestShare
-                && equals
-                    .is_ok_and(|equals| check_in_set(network, &equals, validator, link).is_ok())
-            {
-                shortfall.advice +=
-                    ", or have the chain name equal stakes, which narrows the bands";
-            }
-            shortfall
-        });
-    };
-    check_honest_share(network, set.len() as u32)?;
-    let whose = format!(
-        "a validator with {:.3}% of the stake keeps {} of the {} columns, and so",
-        100.0 * set.stake(validator) as f64 / set.total_stake() as f64,
-        usize::from(kept) * network.side.get() / usize::from(network.bands(set)),
-        network.side.get()
-    );
-    let needs = |network: &Network| link_in_set(network, set, validator);
-    check_rate(network, Resource::Uplink, &whose, link.up_bits_per_s, |network| {
-        needs(network).up_bits_per_s
-    })?;
-    check_rate(network, Resource::Downlink, &whose, link.down_bits_per_s, |network| {
-        needs(network).down_bits_per_s
+    let check = |set: &ValidatorSet| Needs::of(network, set).check(validator, link);
+    check(set).map_err(|mut shortfall| {
+        let carried = Needs::of(network, set).lanes_carried(link).min(u8::MAX.into()) as u8;
+        let capped = set.clone().with_lanes_max(NonZeroU8::new(carried));
+        let equals = ValidatorSet::staked(0, set.iter().map(|member| (member, 1)));
+        let equals = equals.ok().filter(|_| !set.is_staked());
+        if check(&capped).is_ok() && is_count_sure(network, &capped) {
+            shortfall.advice += &format!(", or have the chain name a `lanes_max` of {carried}");
+        } else if equals.is_some_and(|equals| check(&equals.with_version(set.version())).is_ok()) {
+            shortfall.advice += ", or have the chain name equal stakes, which narrows the bands";
+        }
+        shortfall
     })
 }
 
-/// How many column bands `validator` keeps, if it has a stake in `set`.
+/// How many column bands `validator` keeps, if `set` has duties.
 fn bands_by_stake(network: &Network, set: &ValidatorSet, validator: Validator) -> Option<u16> {
     Some(set.duties(network)?.bands_at(set.index_of(validator)?))
 }
@@ -254,9 +348,28 @@ pub fn check_builder(network: &Network, validators: u32, link: LinkRates) -> Res
 }
 
 /// The least rate at which a builder must send, in bits a second.
-pub fn builder_uplink(network: &Network) -> u64 {
+fn builder_uplink(network: &Network) -> u64 {
     let bits = 8.0 * network.capacity() as f64 * STRAND_OVERHEAD;
     (bits / honest_share(network) / usable_s(network, SEEDING_TIME.as_secs_f64())) as u64
+}
+
+/// Checks that a builder with this `link` is on time in `set`. On a small grid that takes more than [`check_builder`] asks.
+pub fn check_builder_in_set(
+    network: &Network,
+    set: &ValidatorSet,
+    link: LinkRates,
+) -> Result<(), Shortfall> {
+    check_builder(network, set.len() as u32, link)?;
+    let needs = |network: &Network| builder_uplink_in_set(network, set);
+    check_rate(network, Resource::Uplink, "the builder", link.up_bits_per_s, needs)
+}
+
+/// The rate at which a builder must send in `set`, in bits a second.
+pub fn builder_uplink_in_set(network: &Network, set: &ValidatorSet) -> u64 {
+    match shares_blobs(set.version(), network.colluders_max) {
+        true => builder_rate(network, set) as u64,
+        false => builder_uplink(network),
+    }
 }
 
 /// The seconds that a step has in a slot of `network`, if it has `default_s` with the default deadline. Hops

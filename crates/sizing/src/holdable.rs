@@ -10,7 +10,7 @@ use larkspur_protocol::LinkRates;
 use larkspur_verdict::Premises;
 use larkspur_wire::{Duties, Network, ValidatorSet, column_bands};
 
-use crate::capacity::{as_many_equals, custodian_link, honest_share, link_among, usable_s};
+use crate::capacity::{Needs, custodian_link, honest_share, usable_s};
 
 const MIB: f64 = (1 << 20) as f64;
 /// What a downlink of so many Mbit/s streams by the deadline, in bytes. Under attack a member's own
@@ -77,10 +77,9 @@ impl Load {
 
     /// The load of a `set` with stakes, in which each has `link`, or what its stake needs if that is more.
     fn of_stakes(network: &Network, set: &ValidatorSet, duties: &Duties, link: LinkRates) -> Self {
-        let equals = as_many_equals(set);
+        let needs = Needs::of(network, set);
         let mut holders = Vec::from_iter(set.numbers().iter().map(|&validator| {
-            let up =
-                link_among(network, set, validator, equals).up_bits_per_s.max(link.up_bits_per_s);
+            let up = needs.with_part(validator).up_bits_per_s.max(link.up_bits_per_s);
             (set.stake(validator) as f64 / set.total_stake() as f64, up as f64)
         }));
         // Colluders and crashes take those who have the most uplink for their stake.

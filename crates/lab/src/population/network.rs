@@ -4,9 +4,7 @@ use larkspur_grid::Side;
 use larkspur_protocol::LinkRates;
 use larkspur_sizing::capacity;
 use larkspur_sizing::capacity::Shortfall;
-use larkspur_wire::{
-    FIRST_VERSION, Network, SHARING_COLLUDERS_MAX, Share, Validator, column_bands,
-};
+use larkspur_wire::{Network, Share, Validator, column_bands, shares_blobs};
 
 use super::Population;
 use crate::rng::secret;
@@ -38,9 +36,7 @@ impl Population {
         let (network, validators) = (self.network(), self.scenario.network.nodes as u32);
         let bands = |validators| column_bands(network.side, validators, network.band_custodians);
         let needed_mbit = capacity::custodian_link(&network, validators).up_bits_per_s as f64 / 1e6;
-        let is_shared = self.scenario.chain.version_of(0) > FIRST_VERSION
-            && network.colluders_max <= SHARING_COLLUDERS_MAX;
-        !is_shared
+        !shares_blobs(self.scenario.chain.version_of(0), network.colluders_max)
             && (2..bands(u32::MAX)).contains(&bands(validators))
             && self.scenario.links.classes.iter().any(|class| class.up_mbit < needed_mbit)
     }
@@ -74,7 +70,12 @@ impl Population {
         for set in self.scenario.first_slots().into_iter().take(FIRST_SLOTS as usize) {
             let set = self.stand_in_set(set);
             capacity::check_all(&network, &set, |validator| self.link_rates(validator))?;
-            capacity::check_builder(&network, set.len() as u32, LinkRates::new(builder, builder))?;
+            let works =
+                |peer: &&Validator| self.is_honest(peer.0) && self.is_up(peer.0, set.first_slot());
+            let uplinks =
+                set.numbers().iter().filter(works).map(|&peer| self.link_rates(peer).up_bits_per_s);
+            capacity::check_uplinks(&network, &set, uplinks.sum())?;
+            capacity::check_builder_in_set(&network, &set, LinkRates::new(builder, builder))?;
         }
         Ok(())
     }

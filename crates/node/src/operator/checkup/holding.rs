@@ -6,7 +6,7 @@ use std::net::{Ipv4Addr, UdpSocket};
 use larkspur_chain_view::finding::{Check, Finding};
 use larkspur_protocol::is_count_sure;
 use larkspur_runtime::receive_buffer_bytes;
-use larkspur_sizing::capacity::has_time_to_poll;
+use larkspur_sizing::capacity::{check_cap, has_time_to_poll};
 use larkspur_sizing::holdable::Holdable;
 use larkspur_wire::{Network, ValidatorSet};
 use socket2::SockRef;
@@ -21,12 +21,15 @@ const PAUSE_MS: f64 = 50.0;
 const BOOKKEEPING: f64 = 2.0;
 
 /// Says how long a blob members with this node's `link` pass under attack in `set`. It fails if the link
-/// is narrower than the chain asks.
+/// is narrower than the chain asks, or if the set's cap on lanes lets no count pass.
 pub(in crate::operator) fn judge_blob(
     network: &Network,
     link: &Link,
     set: &ValidatorSet,
 ) -> Finding {
+    if let Err(shortfall) = check_cap(network, set) {
+        return Check::Blob.failed(shortfall.advice);
+    }
     let own = Holdable::in_set(network, set, link.rates());
     let when = match is_count_sure(network, set) && !own.is_full() {
         true if !has_time_to_poll(network, set) => {
