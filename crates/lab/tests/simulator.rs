@@ -275,3 +275,16 @@ fn random_faults_and_adversaries_break_no_promise() {
     let failures: Vec<String> = SWARM_SEEDS.into_par_iter().filter_map(failure).collect();
     assert!(failures.is_empty(), "{}", failures.join("\n"));
 }
+
+#[test]
+fn networks_that_the_doctor_accepts_are_on_time() {
+    let failure = |seed| {
+        // The larger ones are for `larkspur swarm --shares`.
+        let scenario =
+            Some(swarm::shares::scenario(seed)).filter(|drawn| drawn.network.nodes <= 100)?;
+        let problem = swarm::trial(scenario, tempfile::tempdir().unwrap().path()).unwrap()?;
+        Some(format!("larkspur swarm --shares --runs 1 --seed {seed}: {problem}"))
+    };
+    let failures: Vec<String> = SWARM_SEEDS.into_par_iter().filter_map(failure).collect();
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+}

@@ -7,6 +7,7 @@
 //! Invariant: a row is decoded once, from exactly half of its cells.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use larkspur_grid::{Column, Line, LineId, Manifest, Position, Row};
@@ -36,6 +37,8 @@ pub(super) struct RowRepair {
     cells: BTreeMap<u16, Bytes>,
     /// The first column of each lane that may be asked, and how many have been asked for it.
     lanes: Vec<(u16, usize)>,
+    /// Whether it has taken the cells of this node's own columns.
+    has_own: bool,
     round_at: Time,
     requests: VecDeque<Addressed>,
 }
@@ -47,7 +50,14 @@ impl RowRepair {
         let is_late = |column| late.contains(&Band::of_line(&slot.context, column_line(column)));
         let mut lanes: Vec<_> = columns.filter(|&it| !is_late(it)).map(|it| (it, 0)).collect();
         lanes.shuffle(&mut env.rng);
-        Self { row, cells: BTreeMap::new(), lanes, round_at: env.now(), requests: VecDeque::new() }
+        Self {
+            row,
+            cells: BTreeMap::new(),
+            lanes,
+            has_own: false,
+            round_at: env.now(),
+            requests: VecDeque::new(),
+        }
     }
 
     pub fn row(&self) -> Row {
@@ -75,6 +85,23 @@ impl RowRepair {
             env.work.add(Op::BuildLine, side.get());
             let cells = self.cells.iter().map(|(&column, cell)| (column, &cell[..]));
             Line::rebuild(manifest, LineId::Row(self.row), cells)
+        })
+    }
+
+    /// Takes its cells of this node's own `columns` if it has not yet, as [`Self::insert`] does each.
+    pub fn take_columns(
+        &mut self,
+        env: &mut Env,
+        manifest: &Manifest,
+        columns: &[Arc<Line>],
+    ) -> Option<larkspur_grid::Result<Line>> {
+        if columns.is_empty() || std::mem::replace(&mut self.has_own, true) {
+            return None;
+        }
+        columns.iter().find_map(|line| {
+            let column = Column(line.id().index());
+            let cell = self.lacks(column).then(|| line.copy_cell(self.row.0).into())?;
+            self.insert(env, manifest, (column, cell))
         })
     }
 
