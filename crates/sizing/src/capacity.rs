@@ -9,15 +9,15 @@ use std::num::NonZeroU8;
 use std::time::Duration;
 
 use larkspur_grid::{Context, Side};
+use larkspur_protocol::LinkRates;
 use larkspur_protocol::tuning::blobs::PIECE_OVERHEAD;
 use larkspur_protocol::tuning::roll_call::POLL_GAP_MIN;
-use larkspur_protocol::{LinkRates, is_count_sure};
 use larkspur_verdict::DOWN_MAX;
 use larkspur_wire::{
     Network, Timing, Validator, ValidatorSet, column_bands, seeding, shares_blobs,
 };
 
-use crate::shares::{Straight, builder_rate, talk_rate};
+use crate::shares::{Straight, bears_cap, builder_rate, talk_rate};
 
 /// The part of a slot in which pieces can be relayed. The rest goes to hops, samples and syncs.
 const RELAYING_TIME: Duration = Duration::from_secs(2);
@@ -229,22 +229,20 @@ pub fn advised_lanes_max(
     let carried = set.numbers().iter().enumerate().filter_map(too_many).min()?;
     let cap =
         NonZeroU8::new(carried).filter(|_| shares_blobs(set.version(), network.colluders_max))?;
-    is_count_sure(network, &set.clone().with_lanes_max(Some(cap))).then_some(cap)
+    bears_cap(network, &set.clone().with_lanes_max(Some(cap))).then_some(cap)
 }
 
-/// Checks that the honest validators of `set` can pass a count under the cap that it names.
+/// Checks that the honest validators of `set` can pass a full blob under the cap that it names.
 pub fn check_cap(network: &Network, set: &ValidatorSet) -> Result<(), Shortfall> {
-    let is_sure = |cap| is_count_sure(network, &set.clone().with_lanes_max(NonZeroU8::new(cap)));
     let heeded = set.lanes_max().filter(|_| shares_blobs(set.version(), network.colluders_max));
-    let Some(cap) =
-        heeded.filter(|_| set.count_limits(network).is_some() && !is_count_sure(network, set))
-    else {
-        return Ok(());
-    };
-    let enough = (cap.get()..=64).find(|&cap| is_sure(cap)).unwrap_or(64);
+    let Some(cap) = heeded.filter(|_| !bears_cap(network, set)) else { return Ok(()) };
+    let is_too_low =
+        |&cap: &u8| !bears_cap(network, &set.clone().with_lanes_max(NonZeroU8::new(cap)));
+    let higher = Vec::from_iter(cap.get()..=u8::MAX);
+    let enough = usize::from(cap.get()) + higher.partition_point(is_too_low);
     let advice = format!(
-        "the honest cannot pass a count if nobody keeps more than {cap} lanes: have the chain raise \
-         `lanes_max` to {enough}"
+        "the honest cannot pass a full blob if nobody keeps more than {cap} lanes: have the chain \
+         raise `lanes_max` to {enough}"
     );
     Err(Shortfall { resource: Resource::HonestShare, advice })
 }
@@ -286,7 +284,7 @@ pub fn check_in_set(
         let capped = set.clone().with_lanes_max(NonZeroU8::new(carried));
         let equals = ValidatorSet::staked(0, set.iter().map(|member| (member, 1)));
         let equals = equals.ok().filter(|_| !set.is_staked());
-        if check(&capped).is_ok() && is_count_sure(network, &capped) {
+        if check(&capped).is_ok() && bears_cap(network, &capped) {
             shortfall.advice += &format!(", or have the chain name a `lanes_max` of {carried}");
         } else if equals.is_some_and(|equals| check(&equals.with_version(set.version())).is_ok()) {
             shortfall.advice += ", or have the chain name equal stakes, which narrows the bands";

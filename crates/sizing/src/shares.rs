@@ -35,6 +35,9 @@ const TALKERS_MAX: usize = 2000;
 /// The share of a slot's length for which a link may be full. Where slots overlap, a queue must have time to drain.
 const BUSY_SHARE: f64 = 0.7;
 
+/// The most lanes that a cap may leave without an honest custodian.
+const DEAD_SHARE_MAX: f64 = 0.1;
+
 /// The seconds that a step has, if it has `default_s` with the default timing.
 fn window_s(network: &Network, default_s: f64) -> f64 {
     usable_s(network, default_s).min(BUSY_SHARE * network.timing.slot().as_secs_f64())
@@ -62,7 +65,8 @@ pub(crate) fn talk_rate(network: &Network, set: &ValidatorSet) -> f64 {
     let samples = f64::from(network.samples) * ANSWERS * CELL_BITS;
     let manifest = MANIFESTS * manifest_bits(network);
     let polls = 2.0 * POLLS * YES_BITS * set.len().min(TALKERS_MAX) as f64;
-    (samples + manifest + polls) / window_s(network, TALK_S)
+    // Under attack these are repeated for as long as the slot is open, so a late deadline is no help.
+    (samples + manifest + polls) / window_s(network, TALK_S).min(TALK_S)
 }
 
 /// The rates of a set whose longest blobs go straight to their custodians, in bits a second.
@@ -112,8 +116,23 @@ impl Straight {
     }
 }
 
-/// About how many samples a node rebuilds from their rows, if those who are out have the most lanes for their stake.
+/// Whether the cap that `set` names lets the honest pass a count, and serve enough of the lanes for samples.
+pub(crate) fn bears_cap(network: &Network, set: &ValidatorSet) -> bool {
+    let bears = |duties: Arc<Duties>| {
+        !duties.is_cap_too_low() && dead_share(network, set, &duties) <= DEAD_SHARE_MAX
+    };
+    set.count_limits(network).and(set.duties(network)).is_none_or(bears)
+}
+
+/// About how many samples a node rebuilds from their rows. An unlucky slot has two deviations more than the mean.
 fn rows_rebuilt(network: &Network, set: &ValidatorSet, duties: &Duties) -> f64 {
+    let dead = dead_share(network, set, duties);
+    let unlucky = dead + 2.0 * (dead / f64::from(duties.bands())).sqrt();
+    (f64::from(network.samples) * unlucky).min(ROWS_MAX_STRAIGHT as f64)
+}
+
+/// The share of the lanes that nobody serves, if those who are out have the most lanes for their stake.
+fn dead_share(network: &Network, set: &ValidatorSet, duties: &Duties) -> f64 {
     let lanes = f64::from(duties.bands());
     let mut holders = Vec::from_iter(set.stakes().enumerate());
     holders.sort_by_key(|&(index, _)| std::cmp::Reverse(duties.weight_at(index)));
@@ -122,7 +141,92 @@ fn rows_rebuilt(network: &Network, set: &ValidatorSet, duties: &Duties) -> f64 {
         dead *= if left > 0.0 { 1.0 - f64::from(duties.bands_at(index)) / lanes } else { 1.0 };
         left -= stake as f64;
     }
-    // An unlucky slot has two deviations more.
-    let unlucky = dead + 2.0 * (dead / lanes).sqrt();
-    (f64::from(network.samples) * unlucky).min(ROWS_MAX_STRAIGHT as f64)
+    dead
+}
+
+#[cfg(test)]
+mod tests {
+    use std::num::NonZeroU8;
+
+    use larkspur_grid::Side;
+    use larkspur_wire::{Identity, PublicKey, Share, Timing, Validator};
+
+    use super::*;
+    use crate::capacity::{advised_lanes_max, check_cap, check_in_set, check_uplinks, link_in_set};
+
+    /// Blobs of 128 MiB, against a third.
+    fn network() -> Network {
+        let (side, colluders_max) = (Side::new(1024).unwrap(), Share::at_least(0.334).unwrap());
+        Network { side, colluders_max, member_down_mbit: 500, ..Network::full_size([0; 32]) }
+    }
+
+    fn set(stakes: impl IntoIterator<Item = u64>) -> ValidatorSet {
+        let member = |number: u32| {
+            let key = PublicKey(std::array::from_fn(|at| number.to_le_bytes()[at % 4]));
+            Identity { validator: Validator(number), key }
+        };
+        ValidatorSet::staked(0, (0..).map(member).zip(stakes)).unwrap().with_version(2)
+    }
+
+    fn uneven() -> ValidatorSet {
+        set((1..=500).map(|rank| 1_000_000_000 / rank))
+    }
+
+    fn mbit(up: u64, down: u64) -> LinkRates {
+        LinkRates::new(up * 1_000_000, down * 1_000_000)
+    }
+
+    #[test]
+    fn a_hundred_need_a_fraction_of_the_links_of_version_1() {
+        let needs = |set| link_in_set(&network(), &set, Validator(0));
+        let [new, old] = [set([1; 100]), set([1; 100]).with_version(1)].map(needs);
+        assert!(5 * new.up_bits_per_s < old.up_bits_per_s, "{new:?} against {old:?}");
+        assert!(9 * new.down_bits_per_s < old.down_bits_per_s, "{new:?} against {old:?}");
+    }
+
+    #[test]
+    fn a_rich_validator_on_a_slow_link_is_told_which_cap_to_ask_for() {
+        let (network, link) = (network(), mbit(25, 500));
+        let cap = advised_lanes_max(&network, &uneven(), |_| link).unwrap();
+        let advice = check_in_set(&network, &uneven(), Validator(0), link).unwrap_err().advice;
+        assert!(advice.ends_with(&format!("a `lanes_max` of {cap}")), "{advice}");
+        let capped = uneven().with_lanes_max(Some(cap));
+        assert_eq!(check_in_set(&network, &capped, Validator(0), link), Ok(()));
+        assert_eq!(check_cap(&network, &capped), Ok(()));
+        assert!(link_in_set(&network, &capped, Validator(0)).up_bits_per_s > link.up_bits_per_s);
+    }
+
+    #[test]
+    fn no_cap_is_advised_where_it_is_needless_or_lets_no_count_pass() {
+        for down in [1000, 250] {
+            assert_eq!(advised_lanes_max(&network(), &uneven(), |_| mbit(100, down)), None);
+        }
+        let too_low = uneven().with_lanes_max(NonZeroU8::new(20));
+        assert!(check_cap(&network(), &too_low).unwrap_err().advice.ends_with("`lanes_max` to 44"));
+        assert_eq!(check_cap(&network(), &too_low.with_version(1)), Ok(()));
+    }
+
+    #[test]
+    fn a_cap_must_leave_custodians_for_most_lanes() {
+        let whale = set([700].into_iter().chain([3; 100])).with_lanes_max(NonZeroU8::new(64));
+        assert!(check_cap(&network(), &whale).unwrap_err().advice.ends_with("`lanes_max` to 116"));
+    }
+
+    #[test]
+    fn the_uplinks_must_be_enough_together() {
+        let is_enough =
+            |each: u64| check_uplinks(&network(), &set([1; 100]), 61 * each * 1_000_000).is_ok();
+        assert_eq!([100, 250].map(is_enough), [false, true]);
+    }
+
+    #[test]
+    fn taller_blobs_and_shorter_slots_need_wider_links() {
+        let down =
+            |network| link_in_set(&network, &set([1; 100]), Validator(0)).down_bits_per_s as f64;
+        let tall = Network { blob_bytes: Some(512 << 20), ..network() };
+        assert!((3.5..4.0).contains(&(down(tall) / down(network()))));
+        let overlapping =
+            Network { timing: Timing::new(2000, 4000, Some(1000), 3600).unwrap(), ..network() };
+        assert!((1.4..1.5).contains(&(down(overlapping) / down(network()))));
+    }
 }

@@ -70,13 +70,16 @@ pub(crate) struct Bounds {
     pub is_large: bool,
 }
 
-/// How many lanes each validator keeps, in the order of their `stakes`.
-pub(crate) fn fewest_lanes(bounds: Bounds, stakes: &[u64]) -> Vec<u16> {
+/// How many lanes each validator keeps, in the order of their `stakes`, and whether the honest pass a count with those.
+pub(crate) fn fewest_lanes(bounds: Bounds, stakes: &[u64]) -> (Vec<u16>, bool) {
     let mut richest_first = Vec::from_iter(0..stakes.len());
     richest_first.sort_by_key(|&index| Reverse(stakes[index]));
     let sorted = Vec::from_iter(richest_first.iter().map(|&index| stakes[index]));
     let forecast = Forecast::new(bounds, &sorted);
-    let by_class = forecast.classes.iter().zip(forecast.choose(bounds));
+    let for_count = forecast.choose(bounds);
+    let honest_pass =
+        forecast.passes(&for_count, honest_share(bounds.colluders_max), bounds.lanes_max);
+    let by_class = forecast.classes.iter().zip(for_count);
     let covering = |(class, for_count): (&Class, u16)| {
         let for_samples =
             (f64::from(bounds.lanes) * (1.0 - 1.0 / exp(COVERAGE * class.each))).ceil();
@@ -86,7 +89,12 @@ pub(crate) fn fewest_lanes(bounds: Bounds, stakes: &[u64]) -> Vec<u16> {
     let by_rank = by_class.flat_map(covering);
     let mut kept = vec![0; stakes.len()];
     richest_first.into_iter().zip(by_rank).for_each(|(index, lanes)| kept[index] = lanes);
-    kept
+    (kept, honest_pass)
+}
+
+/// The share of the stake that is honest and up.
+fn honest_share(colluders_max: Share) -> f64 {
+    f64::from(1000 - DOWN_THOUSANDTHS - colluders_max.thousandths()) / 1000.0
 }
 
 impl Forecast {
@@ -124,7 +132,7 @@ impl Forecast {
     /// The lanes that a count needs of each class.
     fn choose(&self, Bounds { lanes_max, is_large, colluders_max, .. }: Bounds) -> Vec<u16> {
         let (quarter, half) = (self.lanes / 4, self.lanes / 2);
-        let honest = f64::from(1000 - DOWN_THOUSANDTHS - colluders_max.thousandths()) / 1000.0;
+        let honest = honest_share(colluders_max);
         let passes = |kept: &[u16], share| self.passes(kept, share, None);
         let free_level = self.lowest_level(half, |kept| passes(kept, AIM)).unwrap_or(LEVELS);
         let free = self.kept(free_level, half);
