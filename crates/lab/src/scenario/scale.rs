@@ -32,12 +32,7 @@ impl Scenario {
             ..before
         };
         // Thousands of equals keep one lane each. The few who stand in for them would keep more, to pass their count.
-        let side = Side::new(before.grid).expect("a valid scenario has a valid side");
-        let bands = |validators| column_bands(side, validators, before.band_custodians);
-        if before.stake == Stake::Equal
-            && bands(before.nodes as u32) == bands(u32::MAX)
-            && side >= Side::FULL
-        {
+        if before.grid >= Side::FULL.get() && [before, self.network].iter().all(has_a_lane_each) {
             self.chain.lanes_max.get_or_insert(1);
         }
         self.machines.racks = scaled(self.machines.racks, scale);
@@ -61,6 +56,13 @@ impl Scenario {
             plan.cells = scaled(plan.cells, scale * scale);
         }
     }
+}
+
+/// Whether its validators are equals, and so many that each has a band of a single lane.
+fn has_a_lane_each(network: &Network) -> bool {
+    let side = Side::new(network.grid).expect("a valid scenario has a valid side");
+    let bands = |validators| column_bands(side, validators, network.band_custodians);
+    network.stake == Stake::Equal && bands(network.nodes as u32) == bands(u32::MAX)
 }
 
 /// Some stay some, and none stay none.
