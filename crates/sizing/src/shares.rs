@@ -202,7 +202,11 @@ mod tests {
             assert_eq!(advised_lanes_max(&network(), &uneven(), |_| mbit(100, down)), None);
         }
         let too_low = uneven().with_lanes_max(NonZeroU8::new(20));
-        assert!(check_cap(&network(), &too_low).unwrap_err().advice.ends_with("`lanes_max` to 44"));
+        let advice = check_cap(&network(), &too_low).unwrap_err().advice;
+        let enough: u8 = advice.rsplit(' ').next().unwrap().parse().unwrap();
+        let is_borne =
+            |cap| check_cap(&network(), &uneven().with_lanes_max(NonZeroU8::new(cap))).is_ok();
+        assert_eq!([36, enough - 1, enough, 44].map(is_borne), [false, false, true, true]);
         assert_eq!(check_cap(&network(), &too_low.with_version(1)), Ok(()));
     }
 
