@@ -62,15 +62,22 @@ pub(super) fn hash_each(inputs: &[Input]) -> [Hash; WIDTH] {
 }
 
 /// The arguments of the compression function, for each datagram.
-#[derive(Default)]
-#[repr(align(64))]
+#[repr(C, align(64))]
 struct Step {
     chain: [Words; 8],
-    block: [Words; 16],
+    /// Each datagram's block, as it lies in memory.
+    blocks: [[u8; BLOCK_BYTES]; WIDTH],
     counter: Words,
     length: Words,
     /// Zero for a datagram that has no more blocks, and whose `chain` stays as it is.
     flags: Words,
+}
+
+impl Step {
+    fn new(chain: [Words; 8], counter: u32) -> Self {
+        let (blocks, counter) = ([[0; BLOCK_BYTES]; WIDTH], [counter; WIDTH]);
+        Self { chain, blocks, counter, length: [BLOCK_BYTES as u32; WIDTH], flags: [0; WIDTH] }
+    }
 }
 
 #[cfg_attr(not(target_arch = "x86_64"), allow(dead_code))]
@@ -83,21 +90,22 @@ fn hash_with(inputs: &[Input], compress: impl Fn(&mut Step)) -> [Hash; WIDTH] {
         true => (&input.covered[..CHUNK_BYTES], 0),
         false => (input.covered, ROOT),
     });
-    let mut parent = Step { chain: keys, length: [BLOCK_BYTES as u32; WIDTH], ..Step::default() };
+    let mut parent = Step::new(keys, 0);
     if inputs.iter().any(is_long) {
         let second = hash_chunk(&compress, keys, 1, inputs, |input| {
             (input.covered.get(CHUNK_BYTES..).unwrap_or_default(), 0)
         });
-        parent.block.copy_from_slice([first, second].as_flattened());
+        for (lane, block) in parent.blocks.iter_mut().enumerate() {
+            let (left, right) = block.split_at_mut(BLOCK_BYTES / 2);
+            get_lane(&first, lane, left);
+            get_lane(&second, lane, right);
+        }
         parent.flags = [KEYED_HASH | PARENT | ROOT; WIDTH];
         compress(&mut parent);
     }
     let mut hashes = [Hash::default(); WIDTH];
     for (lane, (hash, input)) in hashes.iter_mut().zip(inputs).enumerate() {
-        let root = if is_long(input) { &parent.chain } else { &first };
-        for (bytes, words) in hash.as_chunks_mut().0.iter_mut().zip(root) {
-            *bytes = words[lane].to_le_bytes();
-        }
+        get_lane(if is_long(input) { &parent.chain } else { &first }, lane, hash);
     }
     hashes
 }
@@ -111,7 +119,7 @@ fn hash_chunk<'a>(
     inputs: &[Input<'a>],
     chunk: impl Fn(&Input<'a>) -> (&'a [u8], u32),
 ) -> [Words; 8] {
-    let mut step = Step { chain: keys, counter: [number; WIDTH], ..Step::default() };
+    let mut step = Step::new(keys, number);
     let longest = inputs.iter().map(|input| chunk(input).0.len()).fold(1, usize::max);
     for at in (0..longest).step_by(BLOCK_BYTES) {
         let flags = KEYED_HASH | if at == 0 { CHUNK_START } else { 0 };
@@ -122,11 +130,10 @@ fn hash_chunk<'a>(
                 continue;
             };
             if let Some(block) = rest.first_chunk::<BLOCK_BYTES>() {
-                set_lane(&mut step.block, lane, block);
+                step.blocks[lane] = *block;
             } else {
-                let mut padded = [0; BLOCK_BYTES];
-                padded[..rest.len()].copy_from_slice(rest);
-                set_lane(&mut step.block, lane, &padded);
+                step.blocks[lane] = [0; BLOCK_BYTES];
+                step.blocks[lane][..rest.len()].copy_from_slice(rest);
             }
             step.length[lane] = rest.len().min(BLOCK_BYTES) as u32;
             step.flags[lane] =
@@ -144,22 +151,54 @@ fn set_lane(words: &mut [Words], lane: usize, bytes: &[u8]) {
     }
 }
 
+#[inline(always)]
+fn get_lane(words: &[Words], lane: usize, bytes: &mut [u8]) {
+    for (bytes, words) in bytes.as_chunks_mut().0.iter_mut().zip(words) {
+        *bytes = words[lane].to_le_bytes();
+    }
+}
+
+/// Moving the blocks' words one by one would take longer than hashing them. Four perfect shuffles do it.
 #[cfg(target_arch = "x86_64")]
 #[target_feature(enable = "avx512f")]
+#[allow(unsafe_code)]
 fn compress_avx512(step: &mut Step) {
-    compress(step);
+    use std::arch::x86_64::{__m512i, _mm512_permutex2var_epi32, _mm512_setr_epi32};
+    use std::mem::transmute;
+
+    let low = _mm512_setr_epi32(0, 16, 1, 17, 2, 18, 3, 19, 4, 20, 5, 21, 6, 22, 7, 23);
+    let high = _mm512_setr_epi32(8, 24, 9, 25, 10, 26, 11, 27, 12, 28, 13, 29, 14, 30, 15, 31);
+    // SAFETY: both types are as many bytes, of which any are valid.
+    let mut rows = unsafe { transmute::<[[u8; BLOCK_BYTES]; WIDTH], [__m512i; 16]>(step.blocks) };
+    for _ in 0..4 {
+        let before = rows;
+        for row in 0..8 {
+            rows[2 * row] = _mm512_permutex2var_epi32(before[row], low, before[row + 8]);
+            rows[2 * row + 1] = _mm512_permutex2var_epi32(before[row], high, before[row + 8]);
+        }
+    }
+    // SAFETY: both types are as many bytes, of which any are valid.
+    compress(step, &unsafe { transmute::<[__m512i; 16], [Words; 16]>(rows) });
 }
 
 #[cfg(target_arch = "x86_64")]
 #[target_feature(enable = "avx2")]
 fn compress_avx2(step: &mut Step) {
-    compress(step);
+    compress_plainly(step);
+}
+
+#[inline(always)]
+#[cfg_attr(not(target_arch = "x86_64"), allow(dead_code))]
+fn compress_plainly(step: &mut Step) {
+    let mut block = [Words::default(); 16];
+    step.blocks.iter().enumerate().for_each(|(lane, bytes)| set_lane(&mut block, lane, bytes));
+    compress(step, &block);
 }
 
 /// The rounds are written out, since only a loop without inner loops is vectorised.
 #[inline(always)]
 #[cfg_attr(not(target_arch = "x86_64"), allow(dead_code))]
-fn compress(Step { chain, block, counter, length, flags }: &mut Step) {
+fn compress(Step { chain, counter, length, flags, .. }: &mut Step, block: &[Words; 16]) {
     for lane in 0..WIDTH {
         let (mut state, mut message) = ([0; 16], [0; 16]);
         for word in 0..8 {
@@ -230,7 +269,7 @@ mod tests {
             for batch in Vec::from_iter(lengths.map(input)).chunks(count) {
                 let singly: Vec<_> = batch.iter().map(|input| input.hash()).collect();
                 assert_eq!(hash_each(batch)[..batch.len()], singly);
-                assert_eq!(hash_with(batch, compress)[..batch.len()], singly);
+                assert_eq!(hash_with(batch, compress_plainly)[..batch.len()], singly);
             }
         }
     }
