@@ -15,7 +15,7 @@ use std::{io, mem};
 
 use bytes::Bytes;
 use crossbeam_channel::{Sender, bounded};
-use larkspur_wire::{DATAGRAM_BYTES_MAX, Seal, headers_bytes};
+use larkspur_wire::{DATAGRAM_BYTES_MAX, Unsealed, headers_bytes};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
@@ -33,11 +33,25 @@ const BATCHES_MAX: usize = 64;
 /// Where a datagram goes, and from which address if not the system's choice.
 pub(super) type Route = (SocketAddr, Option<IpAddr>);
 
-/// Datagrams, each with what fills in its tag if that is blank.
-type Batch = Vec<(Route, Bytes, Option<Seal>)>;
+/// Datagrams in their order.
+#[derive(Default)]
+struct Batch {
+    /// Where each goes, and its bytes unless it is the next of `unsealed`.
+    places: Vec<(Route, Option<Bytes>)>,
+    unsealed: Vec<Unsealed>,
+}
 
-/// How many threads should send for a builder with this uplink and so many cores. Half of the
-/// cores at most, because the others make the strands.
+impl Batch {
+    /// Makes the MACs side by side.
+    fn seal(self) -> Vec<(Route, Bytes)> {
+        let mut sealed = Unsealed::seal_all(self.unsealed);
+        let fill = |(route, bytes): (_, Option<_>)| Some((route, bytes.or_else(|| sealed.next())?));
+        self.places.into_iter().filter_map(fill).collect()
+    }
+}
+
+/// How many threads should send for a machine with this uplink and so many cores. Half of the
+/// cores at most, because the others code.
 pub fn sender_count(up_bits_per_s: u64, cores: usize) -> usize {
     (up_bits_per_s.div_ceil(THREAD_BITS_PER_S) as usize).min(cores / 2).max(1)
 }
@@ -68,7 +82,7 @@ impl Senders {
                 // By default a sleep may last 50 µs longer, which is half the gap between two bursts.
                 _ = rustix::thread::set_current_timer_slack(NonZero::new(1));
                 for (handed_at, batch) in queue {
-                    let mut datagrams = gather(seal(batch), burst_bytes);
+                    let mut datagrams = gather(batch.seal(), burst_bytes);
                     while let (count @ 1.., bytes) = first_burst(&datagrams, burst_bytes) {
                         let leaves_at = spacing.lock().book(handed_at, bytes, Instant::now());
                         wait_until(leaves_at);
@@ -80,42 +94,39 @@ impl Senders {
             })?;
         }
         let batch_datagrams = BATCH_DATAGRAMS.max(burst_bytes / DATAGRAM_BYTES_MAX);
-        Ok(Self { batches, next: Vec::new(), batch_datagrams })
+        Ok(Self { batches, next: Batch::default(), batch_datagrams })
     }
 
-    /// Hands a datagram over, by the next [`Senders::flush`] at the latest. A `seal` fills in its tag.
-    pub(super) fn send(&mut self, route: Route, bytes: Bytes, seal: Option<Seal>) {
-        self.next.push((route, bytes, seal));
-        if self.next.len() == self.batch_datagrams {
+    /// Hands a datagram over, by the next [`Senders::flush`] at the latest.
+    pub(super) fn send(&mut self, route: Route, bytes: Bytes) {
+        self.add(route, Some(bytes));
+    }
+
+    /// The same for one that lacks its MAC.
+    pub(super) fn seal_and_send(&mut self, route: Route, datagram: Unsealed) {
+        self.next.unsealed.push(datagram);
+        self.add(route, None);
+    }
+
+    fn add(&mut self, route: Route, bytes: Option<Bytes>) {
+        self.next.places.push((route, bytes));
+        if self.next.places.len() == self.batch_datagrams {
             self.flush();
         }
     }
 
     /// Hands over all datagrams so far. It waits if the threads are far behind.
     pub(super) fn flush(&mut self) {
-        if !self.next.is_empty() {
-            let batch = mem::replace(&mut self.next, Vec::with_capacity(self.batch_datagrams));
+        let Batch { places, unsealed } = &self.next;
+        if !places.is_empty() {
+            // The next batch is likely to be as long.
+            let places = Vec::with_capacity(places.len());
+            let next = Batch { places, unsealed: Vec::with_capacity(unsealed.len()) };
             self.batches
-                .send((Instant::now(), batch))
+                .send((Instant::now(), mem::replace(&mut self.next, next)))
                 .expect("a sending thread ends only by a panic");
         }
     }
-}
-
-/// Fills in the blank tags of a batch side by side, and keeps its order.
-fn seal(batch: Batch) -> Vec<(Route, Bytes)> {
-    let mut blanks = Vec::with_capacity(batch.len());
-    let set_aside = |(route, bytes, seal)| match seal {
-        Some(seal) => {
-            blanks.push((bytes, seal));
-            (route, None)
-        }
-        None => (route, Some(bytes)),
-    };
-    let places = Vec::from_iter(batch.into_iter().map(set_aside));
-    let mut sealed = Seal::fill_in(&mut blanks);
-    let fill = |(route, bytes): (_, Option<_>)| Some((route, bytes.or_else(|| sealed.next())?));
-    places.into_iter().filter_map(fill).collect()
 }
 
 /// Moves each datagram up to its recipient's latest run, while that has at most `run_bytes`. A relay turns from

@@ -209,7 +209,7 @@ impl Transport for Udp {
 
     fn send(&mut self, to: SocketAddr, bytes: Bytes) {
         match &mut self.senders {
-            Some(senders) => senders.send((to, self.socket.source_for(to)), bytes, None),
+            Some(senders) => senders.send((to, self.socket.source_for(to)), bytes),
             None => self.socket.send(to, bytes),
         }
     }
@@ -220,10 +220,7 @@ impl Transport for Udp {
 
     fn seal_and_send(&mut self, to: SocketAddr, datagram: Unsealed) {
         match &mut self.senders {
-            Some(senders) => {
-                let (bytes, seal) = datagram.split();
-                senders.send((to, self.socket.source_for(to)), bytes, Some(seal));
-            }
+            Some(senders) => senders.seal_and_send((to, self.socket.source_for(to)), datagram),
             None => self.socket.send(to, datagram.seal()),
         }
     }
