@@ -129,7 +129,7 @@ impl Line {
         self.body.cell(index.into())
     }
 
-    /// A copy of one cell. A nearly empty column works that out, where [`Self::cell`] makes all its parity.
+    /// A copy of one cell. A line that has seldom been asked works that out, where [`Self::cell`] makes all its parity.
     ///
     /// # Panics
     /// If `index` is beyond the line.

@@ -2,7 +2,8 @@
 //!
 //! Fresh memory costs more than coding, and most lines are never asked for their parity: those of a member,
 //! of a reader, and of a small network's node. So a line is checked in memory that its thread reuses. It keeps
-//! its data and its tree, and makes its parity again when that is first needed.
+//! its data and its tree, and works out the first few cells of parity that it is asked for. Only then does it make
+//! all its parity again, and keep it.
 //!
 //! A *short* column, of a nearly empty blob, is a few cells, then zeros, then parity. It keeps only those
 //! cells and the top of its tree, and works out a cell or a proof from them, until it has been asked often.
@@ -27,6 +28,8 @@ const RUN_CELLS: usize = Side::MIN.half();
 /// The cells that a short line works out before it keeps them all. Requests can thus cost a node
 /// little more than extending its lines once.
 const WORKED_OUT_CELLS_MAX: usize = 128;
+/// The same for any other line, of which a cell takes a product for every cell of its data.
+const LONG_WORKED_OUT_CELLS_MAX: usize = 8;
 /// The most cells whose parity is quicker to sum cell by cell than to make with two transforms.
 const SUMMED_CELLS_MAX: usize = 3;
 /// How many summed cells are hashed at once. They fill the widest vectors twice.
@@ -159,16 +162,22 @@ impl Body {
 
     /// The top of the tree, if this is a short line that may still work out so many `cells`.
     fn may_work_out(&self, cells: usize) -> Option<&LineTree> {
-        let count = |before| Some(before + cells).filter(|&all| all <= WORKED_OUT_CELLS_MAX);
-        let is_allowed =
-            |_: &_| self.worked_out_cells.fetch_update(Relaxed, Relaxed, count).is_ok();
-        self.top.as_ref().filter(is_allowed)
+        self.top.as_ref().filter(|_| self.spend(cells, WORKED_OUT_CELLS_MAX))
+    }
+
+    /// Counts so many `cells` as worked out, unless that makes more than `most`.
+    fn spend(&self, cells: usize, most: usize) -> bool {
+        let count = |before| Some(before + cells).filter(|&all| all <= most);
+        self.worked_out_cells.fetch_update(Relaxed, Relaxed, count).is_ok()
     }
 
     /// Appends these `cells`, which are all in one half.
     pub fn append_cells(&self, cells: Range<usize>, output: &mut Vec<u8>) {
         let half = self.half;
-        if cells.start >= half && self.may_work_out(cells.len()).is_some() {
+        let most =
+            if self.top.is_some() { WORKED_OUT_CELLS_MAX } else { LONG_WORKED_OUT_CELLS_MAX };
+        let lacks = cells.start >= half && self.parity.get().is_none();
+        if lacks && half.is_power_of_two() && self.spend(cells.len(), most) {
             return code::append_sparse_parity(half, CELL_BYTES, &self.data, cells, output);
         }
         cells.for_each(|index| output.extend_from_slice(self.cell(index)));
@@ -243,7 +252,7 @@ mod tests {
                 }
                 let is_long = cells * SHORT_PARTS > side.half();
                 assert_eq!(fresh.tree.get().is_some(), is_long);
-                assert_eq!(fresh.parity.get().is_some(), is_long && first >= side.half());
+                assert!(fresh.parity.get().is_none());
                 assert_eq!(fresh.cell(first), &expected[..CELL_BYTES]);
             }
             assert_eq!(popular.tree.get(), Some(&tree));

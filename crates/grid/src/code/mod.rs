@@ -90,8 +90,10 @@ pub(crate) fn append_sparse_parity(
     });
     let start = output.len();
     output.resize(start + indexes.len() * shard_bytes, 0);
+    let mut factors = Vec::with_capacity(indexes.len());
     for (place, source) in data.chunks_exact(shard_bytes).enumerate() {
-        let factors = Vec::from_iter(indexes.clone().map(|index| unit[index ^ place]));
+        factors.clear();
+        factors.extend(indexes.clone().map(|index| unit[index ^ place]));
         Task::AddMultiples { targets: &mut output[start..], source, factors: &factors }.run();
     }
 }
