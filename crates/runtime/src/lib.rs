@@ -51,7 +51,7 @@ pub use self::batching::{
 #[cfg(any(test, feature = "testing"))]
 pub use self::clock::FEIGNED_SUSPENSION;
 use self::clock::{Jump, StepWatch};
-pub use self::clock::{sleep_until_wall, slot_start, steady_now, system_time};
+pub use self::clock::{next_tick, sleep_until_wall, slot_start, steady_now, system_time};
 use self::handle::{Command, Inbox};
 pub use self::handle::{Handle, InputSender, Stopped, Waker};
 pub use self::observer::Observer;
@@ -205,10 +205,13 @@ impl<M: Machine + ?Sized + 'static, T: Transport, O: Observer> Turn<'_, M, T, O>
                 foreseen = if foreseen == 0 { self.foresee(bytes) } else { foreseen - 1 };
             }
             let is_empty = input.map(|input| self.feed(input)).is_none();
-            let now = self.now();
-            let is_fresh = now.since(std::mem::replace(&mut looked_at, now)) < STALL;
             // A clock that has stepped back must not make the turn endless.
-            if is_fresh && (is_empty || !(began..began + RECEIVE_TIME_MAX).contains(&now)) {
+            let has_time = |now| (began..began + RECEIVE_TIME_MAX).contains(&now);
+            // Feeding has just read the clock, which is enough to go on by.
+            let goes_on = !is_empty && has_time(self.watch.reading());
+            let now = if goes_on { self.watch.reading() } else { self.now() };
+            let is_fresh = now.since(std::mem::replace(&mut looked_at, now)) < STALL;
+            if is_fresh && (is_empty || !has_time(now)) {
                 return Ok(is_empty);
             }
         }
