@@ -8,7 +8,8 @@ use std::time::{Duration, Instant};
 
 use discv5::Discv5;
 use larkspur_chain_view::state::NodeState;
-use larkspur_runtime::{next_tick, system_time};
+use larkspur_runtime::system_time;
+use tokio::time::sleep;
 
 use super::service::Service;
 
@@ -27,7 +28,7 @@ pub(super) async fn run(service: Arc<Service>, state: NodeState, up_bits_per_s: 
     let (mut credit, mut while_deciding) = (BURST_BYTES, 0.0);
     let (mut total, mut looked_at, mut is_deaf) = (0, Instant::now(), false);
     loop {
-        next_tick(LOOK_EVERY).await;
+        sleep(LOOK_EVERY).await;
         let before = std::mem::replace(&mut total, Discv5::metrics().bytes_sent);
         let sent = total.wrapping_sub(before) as f64;
         let passed = std::mem::replace(&mut looked_at, Instant::now()).elapsed();

@@ -11,12 +11,12 @@ use discv5::{ConfigBuilder, Discv5, Enr, Event, ListenConfig, NodeContact};
 use futures_util::future::join_all;
 use larkspur_chain_view::location::Location;
 use larkspur_protocol::AddressBook;
-use larkspur_runtime::{LocalAddresses, SidePort, next_tick};
+use larkspur_runtime::{LocalAddresses, SidePort};
 use larkspur_wire::{Addresses, SecretKey, Validator};
 use parking_lot::{Mutex, RwLock};
 use tokio::net::UdpSocket;
 use tokio::sync::mpsc::Receiver;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::informants::Informants;
 use super::path::Echoes;
@@ -226,7 +226,7 @@ impl Service {
     /// Waits until discv5 has taken in so much that a restart is due, to free what it may have kept.
     pub async fn wear_out(&self, is_deciding: impl Fn() -> bool) {
         while !self.running().is_worn_out(is_deciding()) {
-            next_tick(INTAKE_LOOK_EVERY).await;
+            sleep(INTAKE_LOOK_EVERY).await;
         }
     }
 

@@ -54,12 +54,6 @@ pub async fn sleep_until_wall(at: Time, clock: impl Fn() -> Time) {
     }
 }
 
-/// Sleeps for up to `period`, until the clock shows a multiple of it. Tasks that poll so share their wake-ups.
-pub async fn next_tick(period: Duration) {
-    let passed = Duration::from_micros(system_time().0 % period.as_micros() as u64);
-    tokio::time::sleep(period - passed).await;
-}
-
 /// A wait for the `start` of a slot that is being announced as this is called, with this `notice`.
 ///
 /// The wall `clock` says when that is now, and so does the announcement. If it is set meanwhile, it is

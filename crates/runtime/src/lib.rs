@@ -51,7 +51,7 @@ pub use self::batching::{
 #[cfg(any(test, feature = "testing"))]
 pub use self::clock::FEIGNED_SUSPENSION;
 use self::clock::{Jump, StepWatch};
-pub use self::clock::{next_tick, sleep_until_wall, slot_start, steady_now, system_time};
+pub use self::clock::{sleep_until_wall, slot_start, steady_now, system_time};
 use self::handle::{Command, Inbox};
 pub use self::handle::{Handle, InputSender, Stopped, Waker};
 pub use self::observer::Observer;
