@@ -24,8 +24,11 @@ This bug is still open.
 
 The last two changes were not run apart, so some of the gain is the simulator's and not the product's. The 38 seats that still miss are one validator's.
 
-**What is left.** The third cause. Untried: seal and send a rich node's datagrams on further threads, as a builder does, or make fewer rounds where a few custodians have most of a band's weight.
+**Sending threads.** A node now seals and sends on [a thread for each 1.25 Gbit/s](../the-data-path.md#several-threads), and the simulator gives it those. In `staked-few-honest` that puts all 14 honest seats on time,
+the last at 2,261, 2,164 and 2,242 ms (simulated, seeds 1, 7301 and 7302). With one thread for everything, 6 were. A real node already had one sending thread, which the simulator lacked, so part of this gain is the simulator's.
+
+**What is left.** A member whose socket is kept overrun serves no samples, as in [stake-3](stake-3.md). The case above, with 10,000 validators, has not been run again, and nodes of up to 1.25 Gbit/s are simulated as before.
 
 **Cost.** Whoever keeps a backlog in a node's socket also holds up its relaying.
 
-**Tests.** The scenario `staked-few-honest` is marked: none of its 14 honest seats is on time. `a_relay_with_a_backlog_reads_before_it_relays`, in `crates/protocol/tests/stories/stake_splits.rs`, holds the new rule.
+**Tests.** The scenario `staked-few-honest` passes. `a_member_that_is_kept_overrun_serves_samples` is marked. `a_relay_with_a_backlog_reads_before_it_relays`, in `crates/protocol/tests/stories/stake_splits.rs`, holds the new rule.
