@@ -126,8 +126,15 @@ export function streamed(piece: ReturnType<typeof seedStrand>["piece"], siblings
   return { kind: "Streamed", slot, turn: 0, lane, strand, last: true, origin, proven };
 }
 
-/** The lanes that a member is owed, and the pieces that each of their custodians owes it (spec/streaming.md). */
-export function streamOwed(grid: Grid, member: number, key: Bytes, custodians: number[], usedRows: number) {
+/** The lanes that a member is owed, the pieces that their custodians owe it, and whom it may ping (spec/streaming.md). */
+export function streamOwed(
+  grid: Grid,
+  member: number,
+  key: Bytes,
+  custodians: number[],
+  usedRows: number,
+  version: number,
+) {
   const lanesInBand = grid.side / grid.laneWidth / custodians.length;
   const bandOf = (lane: number) => Math.floor(lane / lanesInBand);
   const size = (lane: number) => Math.max(1, custodians[bandOf(lane)]!);
@@ -142,8 +149,15 @@ export function streamOwed(grid: Grid, member: number, key: Bytes, custodians: n
     .sort((a, b) => weight(a) - weight(b) || a - b)
     .slice(0, lacking + Math.ceil(lacking / 5));
   const needed = grid.strandsPerRow * usedRows;
+  const mayPing = (custodian: number, lane: number) => {
+    const lot = hash("larkspur ping lot v1", grid.randomness, u32(member), u32(custodian), u8(lane));
+    return (
+      version === 1 || littleEndian(lot.subarray(0, 4)) % ((grid.half / grid.laneWidth) * size(lane)) < 320
+    );
+  };
   return {
     lanes,
+    landmarks: range(0, 64).filter((custodian) => lanes.length > 0 && mayPing(custodian, lanes[0]!)),
     pieces: lanes.map((lane) => Math.min(Math.ceil((10 * needed) / size(lane)), 2 * needed) + 4),
   };
 }

@@ -120,7 +120,7 @@ const STREAM_CHOICES: &[&[&str]] = &[
         "spreads_until_ms = 600",
         "spreads_until_ms = 4000",
     ],
-    &["yes_share = 0.0", "yes_share = 0.2", "yes_share = 0.6"],
+    &["yes_share = 0.0", "yes_share = 0.2", "yes_share = 0.6", "spurned_share = 0.3"],
 ];
 
 /// The chance that a trial changes one more choice.

@@ -54,11 +54,11 @@ pub const REQUEST_DATAGRAMS_MAX: u16 = 16;
 /// The bytes of padding with which a request for pages or cells pays for each datagram that it asks
 /// for. A request for the most that is allowed then fills a datagram.
 pub const DATAGRAM_PRICE_BYTES: usize = 80;
-/// How many custodians of each column band, on average, are assigned to serve one asker its cells.
+/// At most how many custodians of each column band, on average, are assigned to serve one asker its cells.
 /// If only a quarter of the validators are honest and known to the asker, four bands in five still
 /// have such a custodian for it, and it needs only half of the bands.
 pub const ASSIGNED_SERVERS: u64 = 6;
-/// Custodians of each column band that owe a node outside the committee its samples. They are neighbours in the
+/// The most custodians of each column band that owe a node outside the committee its samples. They are neighbours in the
 /// [lottery](crate::lottery). Where 35% of 10,000 are honest, one slot in 280 has so many in a row that are not.
 pub const SAMPLE_SERVERS: u64 = 32;
 /// How many rows a committee member may rebuild before the deadline from cells that its assigned

@@ -12,13 +12,16 @@ use larkspur_grid::{Axis, Context, SQUARE_STRANDS_MAX};
 
 use crate::assignment::Band;
 use crate::identity::{PublicKey, Validator, digest};
-use crate::limits::{lane_width, strands_per_row};
+use crate::limits::{FIRST_VERSION, lane_width, strands_per_row};
 
 /// The turns of a member's requests to one custodian for one lane. Each must be above the last, which
 /// bounds their number and makes a replay useless.
 pub const REQUEST_TURNS: RangeInclusive<u8> = 0..=127;
 /// The same for its pings, which are requests for no pieces.
 pub const PING_TURNS: RangeInclusive<u8> = 240..=255;
+
+/// How many custodians a member may ping among those of the lanes that it needs, on average. It is owed a fifth more.
+const PINGED_CUSTODIANS: u64 = 320;
 
 /// Whether members may stream a blob that uses so many rows. A bit for each of its strands must fit a datagram.
 pub fn is_streamable(context: &Context, used_rows: usize) -> bool {
@@ -52,6 +55,25 @@ pub fn lanes_owed(
     lanes.sort_unstable();
     let needed = half.saturating_sub(own.len());
     lanes.into_iter().take(needed + needed.div_ceil(5)).map(|(_, lane)| lane).collect()
+}
+
+/// Whether `custodian`, which is one of a `crowd` in `lane`, answers the pings of `member` there.
+///
+/// A member needs only a hundred or so that do. Colluding members would draw pongs from all 6,000.
+pub fn may_ping(
+    context: &Context,
+    member: Validator,
+    (custodian, lane): (Validator, u8),
+    crowd: usize,
+) -> bool {
+    if context.version == FIRST_VERSION {
+        return true;
+    }
+    let [member, custodian] = [member, custodian].map(|number| number.0.to_le_bytes());
+    let hash = digest("larkspur ping lot v1", &[&context.randomness, &member, &custodian, &[lane]]);
+    let lot = u32::from_le_bytes(std::array::from_fn(|index| hash[index]));
+    let pairs = (lanes_needed(context) * crowd).max(1) as u64;
+    u64::from(lot) % pairs < PINGED_CUSTODIANS
 }
 
 /// The pieces that each of a lane's `custodians` owes a member, if `needed` rebuild the lane. A tenth

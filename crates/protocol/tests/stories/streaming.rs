@@ -2,6 +2,7 @@
 
 mod builder;
 mod confirming;
+mod counted;
 mod custodian;
 mod declining;
 mod member;

@@ -45,6 +45,9 @@ pub fn stream() -> Plan {
         |bands| json!({"/context/side": 512, "/custodians": sizes(bands), "/used_rows": 256});
     plan.valid("the full grid", full(128));
     plan.valid("bands of sixteen lanes", full(8));
+    let mut second = full(128);
+    second["/context/version"] = json!(2);
+    plan.valid("the lottery for pings of version 2", second);
     plan.valid(
         "the largest grid",
         json!({"/context/side": 1024, "/custodians": sizes(128), "/used_rows": 512}),

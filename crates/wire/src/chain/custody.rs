@@ -17,6 +17,11 @@ impl ValidatorSet {
         self.duties_on(self.terms(network)).into_owned()
     }
 
+    /// Whether it has [duties](Self::duties) on `network`.
+    pub(crate) fn has_duties(&self, network: &Network) -> bool {
+        self.duties_on(self.terms(network)).is_some()
+    }
+
     /// How many column bands its slots have on `network`.
     pub(crate) fn bands_on(&self, network: &Network) -> u16 {
         match &*self.duties_on(self.terms(network)) {

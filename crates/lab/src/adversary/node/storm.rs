@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use larkspur_protocol::Party;
 use larkspur_protocol::quota::Quota;
-use larkspur_wire::{ASK_CELLS_MAX, ASSIGNED_SERVERS, Band, Hello, Message, Time, Validator};
+use larkspur_wire::{ASK_CELLS_MAX, Band, Hello, Message, Quotas, Time, Validator};
 
 use super::attacker::{Attacker, SlotState};
 use super::flood::ask;
@@ -50,13 +50,14 @@ impl Storm {
         let late = group.storm_ms.map(|ms| info.start + Duration::from_millis(ms));
         let chatting = group.chatters_ms.map(|ms| info.start + Duration::from_millis(ms));
         let greeting = group.hellos_ms.map(|ms| info.start + Duration::from_millis(ms));
+        let Quotas { assigned_servers, .. } = Quotas::of(&attacker.env.network(), &info.validators);
         let mut wanted = Vec::new();
         for (band, peer, quota) in quotas(attacker, focus) {
             let owed = if group.spends_quota && !is_member { quota.samples } else { 0 };
             let crowds = group.crowds_samples && !is_member;
             let spends_lanes = match is_member {
                 true => group.spends_samples,
-                false => group.spends_rows && quota.place < ASSIGNED_SERVERS,
+                false => group.spends_rows && quota.place < assigned_servers,
             };
             wanted.extend([
                 (Request::OwedSample(band), peer, owed, early),

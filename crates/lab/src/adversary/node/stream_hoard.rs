@@ -9,7 +9,7 @@
 
 use std::time::Duration;
 
-use larkspur_protocol::{Party, lanes_owed};
+use larkspur_protocol::{Party, lanes_owed, may_ping};
 use larkspur_wire::{Band, Listed, Message, Time, Validator, Want};
 
 use super::attacker::{Attacker, SlotState};
@@ -34,6 +34,8 @@ const PINGS: usize = 16;
 pub(super) struct StreamHoard {
     /// The honest custodians of the lanes that it is owed, each with how many requests it gets in a round.
     servers: Vec<(Validator, u8, usize)>,
+    /// Those of them that it may ping, in ascending order. It wastes no ping on the others.
+    landmarks: Vec<(Validator, u8)>,
     round: usize,
     /// The place of the next server, and the requests that it has had in this round.
     place: usize,
@@ -65,10 +67,16 @@ impl StreamHoard {
             let peers = custodians.of(attacker.env.view(), band).into_iter().filter(is_target);
             servers.extend(peers.map(|peer| (peer, lane, requests)));
         }
+        let landmarks = servers.iter().map(|&(peer, lane, _)| (peer, lane));
+        let mut landmarks = Vec::from_iter(
+            landmarks.filter(|&landmark| may_ping(context, &custodians, me, landmark)),
+        );
+        landmarks.sort_unstable();
         let [from, until] = tricks.pings_ms;
-        let ping_due = (from < until).then(|| attacker.at(from as i64));
+        let ping_due = (from < until && !landmarks.is_empty()).then(|| attacker.at(from as i64));
         Self {
             servers,
+            landmarks,
             due: Some(attacker.at(tricks.hoards_ms as i64)),
             ping_due,
             ..Self::default()
@@ -104,7 +112,9 @@ impl StreamHoard {
         self.sent = (self.sent + 1) % requests;
         let (turn, count, strands) = match self.sent {
             0 => (turn, u8::MAX, self.strands.clone()),
-            _ if earlier < PINGS => (FIRST_PING_TURN + earlier, 0, Vec::new()),
+            _ if earlier < PINGS && self.landmarks.binary_search(&(server, lane)).is_ok() => {
+                (FIRST_PING_TURN + earlier, 0, Vec::new())
+            }
             _ => (turn, 1, Vec::new()),
         };
         self.place += usize::from(self.sent == 0);
@@ -121,9 +131,9 @@ impl StreamHoard {
     /// The storm's next ping. Each member begins at a server of its own, so that all are pinged evenly.
     fn next_ping(&mut self, attacker: &Attacker) -> Option<(Party, Message)> {
         let (round, all) =
-            (self.pinged.checked_div(self.servers.len())?, PINGS * self.servers.len());
+            (self.pinged.checked_div(self.landmarks.len())?, PINGS * self.landmarks.len());
         let first = mix(attacker.env.me().validator.0.into()) as u32 as usize;
-        let (server, lane, _) = self.servers[(first + self.pinged) % self.servers.len()];
+        let (server, lane) = self.landmarks[(first + self.pinged) % self.landmarks.len()];
         self.pinged += 1;
         let [from, until] = attacker.memory.group.streams().pings_ms;
         let next_ms = from + (until - from) * self.pinged as u64 / all as u64;

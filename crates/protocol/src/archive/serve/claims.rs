@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 
 use larkspur_grid::{Axis, LineId};
 use larkspur_wire::{
-    ASSIGNED_SERVERS, Band, Fetch, Message, Network, SlotInfo, Time, Validator, WHOLE_WEIGHT,
+    Band, Fetch, Message, Network, Quotas, SlotInfo, Time, Validator, WHOLE_WEIGHT,
 };
 use rustc_hash::FxHashMap;
 
@@ -37,12 +37,13 @@ pub fn is_assigned_server(
     for multiplier in [0xbf58_476d_1ce4_e5b9, 0x94d0_49bb_1331_11eb] {
         mix = (mix ^ mix >> 31).wrapping_mul(multiplier);
     }
+    let servers = Quotas::of(network, &info.validators).assigned_servers;
     let bands = u64::from(info.context(network).bands);
     if let Some(duties) = info.validators.duties(network) {
         let weight = info.validators.index_of(server).map_or(0, |index| duties.weight_at(index));
-        return (mix >> 16) % WHOLE_WEIGHT < ASSIGNED_SERVERS * bands * weight;
+        return (mix >> 16) % WHOLE_WEIGHT < servers * bands * weight;
     }
-    (mix >> 32) % (info.validators.len() as u64) < ASSIGNED_SERVERS * bands
+    (mix >> 32) % (info.validators.len() as u64) < servers * bands
 }
 
 /// The pairs of cells that an assigned server owes a member: half of its `band`.
