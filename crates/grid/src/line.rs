@@ -74,7 +74,7 @@ impl Line {
             return Self::from_data_without_fingerprint(manifest, id, &padded);
         }
         let (used, unused) = first_half.split_at(used_bytes);
-        let (key, is_tidy) = ((manifest.commitment().lines_root, id), is_zero(unused));
+        let (key, is_tidy) = ((manifest.commitment().lines_root, Some(id)), is_zero(unused));
         if let Some(body) =
             memo::line::<Body>(key).filter(|body| is_tidy && body.prefix(used_bytes) == used)
         {

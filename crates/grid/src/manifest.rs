@@ -6,6 +6,7 @@
 
 use std::cell::RefCell;
 use std::fmt;
+use std::sync::Arc;
 
 use crate::code;
 use crate::commitment::{Commitment, Context, manifest_bytes, roots_bytes};
@@ -37,7 +38,7 @@ pub struct Manifest {
     commitment: Commitment,
     cell_domain: Domain,
     /// The rows' roots, those of the columns' segments, then the fingerprints.
-    bytes: Vec<u8>,
+    bytes: Arc<Vec<u8>>,
 }
 
 impl Manifest {
@@ -73,7 +74,7 @@ impl Manifest {
             fingerprints_root: fingerprints.root(),
             pages_root: Pages::cut(&context, shape, &bytes).root(),
         };
-        Self { context, commitment, cell_domain: context.bind(Domain::CELL), bytes }
+        Self { context, commitment, cell_domain: context.bind(Domain::CELL), bytes: bytes.into() }
     }
 
     /// Checks `bytes` against every part of `commitment`.
@@ -99,7 +100,11 @@ impl Manifest {
         if !memo::recall_check(&inputs, matches) {
             return Err(Error::WrongManifest);
         }
-        Ok(Self { context, commitment, cell_domain, bytes: bytes.to_vec() })
+        let key = (*lines_root, None);
+        let known = memo::line::<Vec<u8>>(key).filter(|known| **known == bytes);
+        let bytes = known.unwrap_or_else(|| Arc::new(bytes.to_vec()));
+        memo::keep_line(key, &bytes);
+        Ok(Self { context, commitment, cell_domain, bytes })
     }
 
     /// Rebuilds and checks a manifest from [`pages_needed`] or more pages, with their indexes.

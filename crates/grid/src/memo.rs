@@ -18,10 +18,10 @@ thread_local! {
     static INSTALLED: OnceCell<Arc<dyn Memo>> = const { OnceCell::new() };
 }
 
-/// A grid's `lines_root`, and a line of that grid.
-pub type LineKey = (Hash, LineId);
+/// A grid's `lines_root`, and a line of that grid or else its manifest.
+pub type LineKey = (Hash, Option<LineId>);
 
-/// A line's cells and tree, for as long as anybody holds them.
+/// A line's cells and tree, or a manifest's bytes, for as long as anybody holds them.
 pub type WeakLine = Weak<dyn Any + Send + Sync>;
 
 /// Remembers results. Every function must give the same result with a memo as without.

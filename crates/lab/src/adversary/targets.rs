@@ -16,6 +16,7 @@ pub(super) fn weakest_bands(
     let honest = |band| {
         let mut all = custodians.all(band).to_vec();
         all.retain(|peer| population.is_honest_node(peer.0));
+        all.shrink_to_fit();
         (band, all)
     };
     let mut bands: Vec<_> = Band::all(context, Axis::Column).map(honest).collect();

@@ -25,7 +25,7 @@ thread_local! {
 pub struct Memo {
     /// Each result has one place, where it replaces whatever was there.
     results: Box<[Entry]>,
-    /// The lines that have matched their roots, for as long as anybody holds them.
+    /// The lines and manifests that have matched their roots, for as long as anybody holds them.
     lines: Mutex<HashMap<LineKey, WeakLine>>,
 }
 

@@ -1,7 +1,10 @@
 //! Pieces and pages: the two messages that nodes pass on to each other.
 //!
 //! Both carry the builder's signature and a Merkle path to it, so anybody can check them, and a
-//! relay sends the same message to all its mates. Each therefore keeps the bytes that it came in.
+//! relay sends the same message to all its mates. Each therefore keeps the bytes that it came in, and its
+//! copies share them. A node has thousands in several queues, so a copy is only a pointer and a hop.
+
+use std::sync::Arc;
 
 use bytes::{BufMut, Bytes};
 use larkspur_grid::{Commitment, Context, Hash, Pages, ShortHash, ShortTree, pages_root};
@@ -12,7 +15,7 @@ use crate::header::Header;
 use crate::identity::{Signature, Validator, digest};
 use crate::limits::{BATCH_STRANDS, PEER_OVERHEAD_BYTES, sent_bytes_max};
 
-/// The kind bytes of a piece and of a page, with which their stored encodings begin.
+/// The kind bytes of a piece and of a page.
 pub(super) const PIECE: u8 = 0x40;
 pub(super) const PAGE: u8 = 0x41;
 pub(super) const SHORT_PAGE: u8 = 0x42;
@@ -36,12 +39,6 @@ impl Hop {
 
     fn decode(input: &mut Cursor) -> Result<Self, Malformed> {
         Self::from_repr(input.u8()?).ok_or(Malformed)
-    }
-
-    fn stamped_on(self, encoded: &[u8]) -> Bytes {
-        let mut copy = encoded.to_vec();
-        copy[Self::OFFSET] = self as u8;
-        copy.into()
     }
 }
 
@@ -105,10 +102,16 @@ impl StrandProof {
 /// One lane's share of one strand.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Piece {
+    hop: Hop,
+    body: Arc<PieceBody>,
+}
+
+/// All of a [`Piece`] that stays the same from hop to hop.
+#[derive(Debug, PartialEq, Eq)]
+struct PieceBody {
     /// The encoding of its [`StrandProof`].
     proof: Bytes,
     proven: Bytes,
-    hop: Hop,
     slot: u64,
     used_rows: u16,
     strand: u16,
@@ -133,7 +136,7 @@ impl Piece {
         out.put_slice(proven);
         let mut proven = Bytes::from(out);
         let proof = proven.split_to(StrandProof::BYTES);
-        Self { proof, proven, hop, slot, used_rows, strand, lane }
+        Self { hop, body: Arc::new(PieceBody { proof, proven, slot, used_rows, strand, lane }) }
     }
 
     pub(super) fn decode(encoded: Bytes) -> Result<Self, Malformed> {
@@ -142,35 +145,35 @@ impl Piece {
         let (used_rows, strand, lane) = (input.u16()?, input.u16()?, input.u8()?);
         let (proof, proven) = input.rest().split_at_checked(StrandProof::BYTES).ok_or(Malformed)?;
         let (proof, proven) = (encoded.slice_ref(proof), encoded.slice_ref(proven));
-        Ok(Self { proof, proven, hop, slot, used_rows, strand, lane })
+        Ok(Self { hop, body: Arc::new(PieceBody { proof, proven, slot, used_rows, strand, lane }) })
     }
 
     /// Appends the whole message.
     pub(super) fn encode(&self, out: &mut Vec<u8>) {
         out.put_slice(&[PIECE, self.hop as u8]);
-        out.put_u32_le(self.slot as u32);
-        out.put_u16_le(self.used_rows);
-        out.put_u16_le(self.strand);
-        out.put_u8(self.lane);
-        out.put_slice(&self.proof);
-        out.put_slice(&self.proven);
+        out.put_u32_le(self.body.slot as u32);
+        out.put_u16_le(self.body.used_rows);
+        out.put_u16_le(self.body.strand);
+        out.put_u8(self.body.lane);
+        out.put_slice(&self.body.proof);
+        out.put_slice(&self.body.proven);
     }
 
     /// The size of the whole message.
     pub(super) fn encoded_len(&self) -> usize {
-        Self::PREFIX_BYTES + self.proof.len() + self.proven.len()
+        Self::PREFIX_BYTES + self.body.proof.len() + self.body.proven.len()
     }
 
     /// The same piece, for its next hop.
     pub fn with_hop(&self, hop: Hop) -> Self {
-        Self { hop, ..self.clone() }
+        Self { hop, body: self.body.clone() }
     }
 
     /// The piece that `slim` stands for, which must be of this one's strand. It shares the bytes of both.
     pub fn sibling(&self, slim: SlimPiece) -> Self {
-        debug_assert_eq!((slim.slot, slim.strand), (self.slot, self.strand));
-        let (proof, SlimPiece { lane, proven, .. }) = (self.proof.clone(), slim);
-        Self { proof, proven, hop: Hop::ToMate, lane, ..*self }
+        debug_assert_eq!((slim.slot, slim.strand), (self.body.slot, self.body.strand));
+        let (proof, SlimPiece { lane, proven, .. }) = (self.body.proof.clone(), slim);
+        Self { hop: Hop::ToMate, body: Arc::new(PieceBody { proof, proven, lane, ..*self.body }) }
     }
 
     /// Where it is on its way.
@@ -180,38 +183,38 @@ impl Piece {
 
     /// Its slot.
     pub fn slot(&self) -> u64 {
-        self.slot
+        self.body.slot
     }
 
     /// How many rows the blob uses, which fixes how many pieces are needed.
     pub fn used_rows(&self) -> u16 {
-        self.used_rows
+        self.body.used_rows
     }
 
     /// The strand that it is part of.
     pub fn strand(&self) -> u16 {
-        self.strand
+        self.body.strand
     }
 
     /// The lane whose columns it helps to rebuild.
     pub fn lane(&self) -> u8 {
-        self.lane
+        self.body.lane
     }
 
     /// The proof that the builder made its strand.
     pub fn proof(&self) -> StrandProof {
-        StrandProof::decode(&mut Cursor::new(&self.proof))
+        StrandProof::decode(&mut Cursor::new(&self.body.proof))
             .expect("the length was checked when the piece was decoded")
     }
 
     /// The piece, then its path within the strand.
     pub fn proven(&self) -> &[u8] {
-        &self.proven
+        &self.body.proven
     }
 
     /// At most the first `bytes` of [`Self::proven`], without a copy.
     pub(super) fn share_proven(&self, bytes: usize) -> Bytes {
-        self.proven.slice(..bytes.min(self.proven.len()))
+        self.body.proven.slice(..bytes.min(self.body.proven.len()))
     }
 }
 
@@ -221,48 +224,66 @@ impl Piece {
 /// square needs that, to fit a datagram of the second version.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Page {
-    encoded: Bytes,
     hop: Hop,
+    body: Arc<PageBody>,
+}
+
+/// All of a [`Page`] that stays the same from hop to hop.
+#[derive(Debug, PartialEq, Eq)]
+struct PageBody {
+    /// The header, the page and its path.
+    bytes: Bytes,
+    is_short: bool,
     slot: u64,
     index: u16,
 }
 
 impl Page {
-    const HEADER_OFFSET: usize = 8;
-    const ROOT_OFFSET: usize = Self::HEADER_OFFSET + Commitment::BYTES - size_of::<ShortHash>();
+    /// The bytes before its header.
+    const PREFIX_BYTES: usize = 8;
+    const ROOT_OFFSET: usize = Commitment::BYTES - size_of::<ShortHash>();
 
     /// Wraps `proven`: the page, then its path.
     pub fn new(hop: Hop, slot: u64, index: u16, header: &Header, proven: &[u8]) -> Self {
-        let mut out = Vec::with_capacity(Self::HEADER_OFFSET + Header::BYTES + proven.len());
-        out.put_slice(&[PAGE, hop as u8]);
-        out.put_u32_le(slot as u32);
-        out.put_u16_le(index);
-        out.put_slice(&header.to_bytes());
-        out.put_slice(proven);
-        Self { encoded: out.into(), hop, slot, index }
+        let bytes = [&header.to_bytes()[..], proven].concat().into();
+        Self { hop, body: Arc::new(PageBody { bytes, is_short: false, slot, index }) }
     }
 
     /// Page number `index` of the `pages` of `header`, in the form that fits a datagram in the slot of `context`.
     pub fn of(context: &Context, hop: Hop, index: u16, header: &Header, pages: &Pages) -> Self {
         let page = Self::new(hop, context.slot, index, header, &pages.page(index));
-        if PEER_OVERHEAD_BYTES + page.encoded.len() <= sent_bytes_max(context.version) {
+        if PEER_OVERHEAD_BYTES + page.encoded_len() <= sent_bytes_max(context.version) {
             return page;
         }
-        let (before, from_root) = page.encoded.split_at(Self::ROOT_OFFSET);
-        let parts = [&[SHORT_PAGE], &before[1..], &from_root[size_of::<ShortHash>()..]];
-        Self { encoded: parts.concat().into(), ..page }
+        let (before, from_root) = page.body.bytes.split_at(Self::ROOT_OFFSET);
+        let bytes = [before, &from_root[size_of::<ShortHash>()..]].concat().into();
+        Self { hop, body: Arc::new(PageBody { bytes, is_short: true, ..*page.body }) }
     }
 
     pub(super) fn decode(encoded: Bytes) -> Result<Self, Malformed> {
         let mut input = Cursor::new(&encoded[Hop::OFFSET..]);
         let (hop, slot, index) = (Hop::decode(&mut input)?, input.slot()?, input.u16()?);
-        let page = Self { encoded, hop, slot, index };
-        (page.encoded.len() >= page.proven_offset()).then_some(page).ok_or(Malformed)
+        let (bytes, is_short) = (encoded.slice(Self::PREFIX_BYTES..), encoded[0] == SHORT_PAGE);
+        let page = Self { hop, body: Arc::new(PageBody { bytes, is_short, slot, index }) };
+        (page.body.bytes.len() >= page.proven_offset()).then_some(page).ok_or(Malformed)
+    }
+
+    /// Appends the whole message.
+    pub(super) fn encode(&self, out: &mut Vec<u8>) {
+        out.put_slice(&[if self.is_short() { SHORT_PAGE } else { PAGE }, self.hop as u8]);
+        out.put_u32_le(self.body.slot as u32);
+        out.put_u16_le(self.body.index);
+        out.put_slice(&self.body.bytes);
+    }
+
+    /// The size of the whole message.
+    pub(super) fn encoded_len(&self) -> usize {
+        Self::PREFIX_BYTES + self.body.bytes.len()
     }
 
     /// The same page, for its next hop.
     pub fn with_hop(&self, hop: Hop) -> Self {
-        Self { encoded: hop.stamped_on(&self.encoded), hop, ..*self }
+        Self { hop, body: self.body.clone() }
     }
 
     /// Where it is on its way.
@@ -272,26 +293,26 @@ impl Page {
 
     /// Its slot.
     pub fn slot(&self) -> u64 {
-        self.slot
+        self.body.slot
     }
 
     /// Which page it is.
     pub fn index(&self) -> u16 {
-        self.index
+        self.body.index
     }
 
     /// Whether its header lacks the `pages_root`.
     pub fn is_short(&self) -> bool {
-        self.encoded[0] == SHORT_PAGE
+        self.body.is_short
     }
 
     fn proven_offset(&self) -> usize {
-        Self::HEADER_OFFSET + Header::BYTES - usize::from(self.is_short()) * size_of::<ShortHash>()
+        Header::BYTES - usize::from(self.is_short()) * size_of::<ShortHash>()
     }
 
     /// What it carries of its header.
     pub fn header_bytes(&self) -> &[u8] {
-        &self.encoded[Self::HEADER_OFFSET..self.proven_offset()]
+        &self.body.bytes[..self.proven_offset()]
     }
 
     /// The header that it claims to belong to, in the slot of `context`. A short page always leads to that header's
@@ -306,7 +327,7 @@ impl Page {
             let root = pages_root(
                 context,
                 header.commitment.shape(context.side),
-                self.index,
+                self.body.index,
                 self.proven(),
             );
             header.commitment.pages_root = root.unwrap_or_default();
@@ -316,11 +337,6 @@ impl Page {
 
     /// The page, then its path.
     pub fn proven(&self) -> &[u8] {
-        &self.encoded[self.proven_offset()..]
-    }
-
-    /// The whole message.
-    pub(super) fn encoded(&self) -> &Bytes {
-        &self.encoded
+        &self.body.bytes[self.proven_offset()..]
     }
 }

@@ -86,6 +86,9 @@ impl Storm {
     pub fn next(&mut self, attacker: &mut Attacker) -> Option<(Party, Message)> {
         let now = attacker.env.now();
         let (_, peer, request) = self.plan.pop_front_if(|(at, ..)| *at <= now)?;
+        if self.plan.len() < self.plan.capacity() / 4 {
+            self.plan.shrink_to_fit();
+        }
         let message = match request {
             Request::OwedSample(band) | Request::Sample(band) => ask(attacker, band, 1)?,
             Request::Lane(band) => ask(attacker, band, ASK_CELLS_MAX as u8)?,

@@ -44,7 +44,7 @@ impl Chunk {
         }
     }
 
-    /// The message that carries this chunk over `hop`. It copies the chunk.
+    /// The message that carries this chunk over `hop`.
     pub fn message(&self, hop: Hop) -> Message {
         match self {
             Self::Piece(piece) => Message::Piece(piece.with_hop(hop)),
@@ -150,6 +150,10 @@ impl ChunkStore {
         // Well past what is needed, a chunk is not worth its memory.
         if held.chunks.len() >= 2 * needed + SPARE_CHUNKS {
             return;
+        }
+        // A lane ends a little past a power of two, where doubling would leave half of its room unused.
+        if held.chunks.len() == held.chunks.capacity() && held.chunks.len() >= needed / 2 {
+            held.chunks.reserve_exact(needed / 8 + needed.saturating_sub(held.chunks.len()) + 1);
         }
         let earlier = held.places.insert(index, held.chunks.len() as u16);
         assert!(earlier.is_none(), "the chunk is new");
