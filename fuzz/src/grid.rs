@@ -24,7 +24,7 @@ pub fn cells(input: &[u8]) {
 }
 
 fn cells_of(grid: &Grid, mut tape: Tape) {
-    let axis = if tape.byte() % 2 == 0 { Axis::Row } else { Axis::Column };
+    let axis = if tape.byte().is_multiple_of(2) { Axis::Row } else { Axis::Column };
     let (lines, side) = (grid.manifest().shape().lines(axis), grid.manifest().shape().cells(axis));
     let line = grid.line(LineId::new(axis, u16::from(tape.byte()) % lines as u16));
     let proven = line.prove(index(&mut tape, side), index(&mut tape, 3));
