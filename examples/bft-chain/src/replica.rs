@@ -304,6 +304,11 @@ impl Replica {
         self.proposals.retain(|(at, _), _| *at > height);
         let block = chain.block(height).expect("it has just been appended");
         let slot = &chain.slots()[height.0 as usize - 1];
+        // This is the form in which a node serves a set, which leaves out the first version.
+        let mut next_validators = json!(block.change.as_ref().and(chain.sets().last()));
+        if block.change.is_some() && chain.version() > 1 {
+            next_validators["version"] = chain.version().to_string().into();
+        }
         let line = json!({
             "height": height.0,
             "round": round,
@@ -314,7 +319,7 @@ impl Replica {
             "bonds": block.slashing.map(|_| chain.bonds()),
             "header": block.blob.as_ref().map(|blob| blob.header),
             "voters": block.blob.iter().flat_map(|blob| blob.votes.keys()).collect::<Vec<_>>(),
-            "next_validators": block.change.as_ref().and(chain.sets().last()),
+            "next_validators": next_validators,
         });
         println!("{line}");
         self.engine.advertise(chain.open_slot().slot)
