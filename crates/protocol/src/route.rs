@@ -2,14 +2,21 @@
 //!
 //! Either way each custodian must receive each of its pieces once. Straight, it gets none twice, and
 //! no colluding relay can lose one. But a distributor then sends one strand to the whole network by
-//! itself. That is no loss while there are strands for all distributors, or while one strand is quickly
+//! itself. That is no loss while each distributor has several strands to send, or while one strand is quickly
 //! sent. Otherwise relays are quicker, since they bring every uplink to bear.
+//!
+//! A chain that allows for more than about a third to collude keeps the relays, whose credit protects its members' streams.
 //!
 //! Invariant: the choice follows from the chain and the blob's length alone, so all parties agree on it.
 
-use larkspur_wire::{FIRST_VERSION, Network, ValidatorSet, seeding, strands_per_row};
+use larkspur_wire::{
+    FIRST_VERSION, Network, SHARING_COLLUDERS_MAX, ValidatorSet, column_bands, seeding,
+    strands_per_row,
+};
 
-use crate::tuning::straight::{LONE_STRAND_SHARE, PIECE_LINK_BITS, VALIDATORS_MAX};
+use crate::tuning::straight::{
+    LONE_STRAND_SHARE, PIECE_LINK_BITS, STRANDS_EACH_MIN, VALIDATORS_MAX,
+};
 
 /// What a validator set does with its blobs, if it sends any of them straight.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -23,20 +30,27 @@ pub struct Route {
 impl Route {
     /// The route of these `validators`. There is none if all their blobs go through relays.
     pub fn of(network: &Network, validators: &ValidatorSet) -> Option<Self> {
-        let honest = seeding::honest_share(network);
         let may_apply = validators.version() > FIRST_VERSION
             && validators.len() <= VALIDATORS_MAX
-            && network.bands(validators) > 2
-            && honest > network.colluders_max.get();
-        let duties = validators.duties(network).filter(|_| may_apply)?;
-        let strand_pieces: usize =
-            (0..validators.len()).map(|index| usize::from(duties.bands_at(index))).sum();
+            && network.colluders_max <= SHARING_COLLUDERS_MAX;
+        if !may_apply {
+            return None;
+        }
+        let lanes = usize::from(column_bands(network.side, u32::MAX, 1));
+        let band_lanes = lanes / usize::from(network.bands(validators)).max(2);
+        let duties = validators.duties(network);
+        let bands = |index| duties.as_ref().map_or(1, |duties| usize::from(duties.bands_at(index)));
+        let strand_pieces = band_lanes * (0..validators.len()).map(bands).sum::<usize>();
+        let honest = seeding::honest_share(network);
         // The chain names only a downlink, and a home's uplink is about half of that.
         let up_bits_per_s = 0.5e6 * f64::from(network.member_down_mbit);
         let strand_s = (strand_pieces as u64 * PIECE_LINK_BITS) as f64 / up_bits_per_s;
         let is_quick = strand_s <= LONE_STRAND_SHARE * network.timing.deadline().as_secs_f64();
-        let strands_min =
-            if is_quick { 0 } else { (honest * validators.len() as f64 / 2.0) as usize };
+        let strands_min = if is_quick {
+            0
+        } else {
+            (STRANDS_EACH_MIN * honest * validators.len() as f64) as usize
+        };
         let rows_min = strands_min / strands_per_row(network.side);
         (rows_min <= network.tallest().data_rows()).then_some(Self { strand_pieces, rows_min })
     }

@@ -7,8 +7,11 @@ use super::ms;
 
 /// The most validators among whom pieces go straight. Each tells every other what it needs.
 pub const VALIDATORS_MAX: usize = 2000;
+/// The strands that a blob must have for each honest distributor. The last one takes its whole time after the
+/// builder has sent it, so with fewer than two, relays were quicker.
+pub const STRANDS_EACH_MIN: f64 = 2.0;
 /// The share of the time until the deadline that one strand may take on the slowest uplink, if a blob has
-/// too few strands to keep all distributors busy. It is about what the further hop of a relay takes.
+/// fewer than that. It is about what the further hop of a relay takes.
 pub const LONE_STRAND_SHARE: f64 = 0.15;
 /// About what a piece takes on the link when it goes straight.
 pub const PIECE_LINK_BITS: u64 = 8 * 1220;
@@ -40,8 +43,9 @@ pub const ENOUGH_AWAITED: Duration = ms(300);
 /// How long before the first part of a blob reaches a distributor it takes the custodians' clocks to have started.
 /// That part has had to travel, and a downlink's queue has room for so much.
 pub const CLOCK_LEAD: Duration = ms(40);
-/// The most pieces that go to one custodian back to back. They are one packet to the kernel.
-pub const RUN_MAX: usize = 16;
+/// The most pieces that go to one custodian back to back. They are one packet to the kernel, and fit a policer's
+/// bucket of 16 kB.
+pub const RUN_MAX: usize = 8;
 /// The time on a custodian's downlink that a run may take. At 25 Mbit/s that is 5 kB, which the
 /// shallowest queues have room for.
 pub const RUN_TIME: Duration = ms(2);

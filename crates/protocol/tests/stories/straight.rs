@@ -101,6 +101,23 @@ fn the_builder_stops_although_a_third_are_dead() {
 }
 
 #[test]
+fn validators_that_each_keep_the_whole_blob_send_it_straight_too() {
+    let mut population = population().with_set(0, 0..4);
+    let set = (*population.chain.sets[0]).clone().with_version(LATEST_VERSION);
+    population.chain.sets = vec![Arc::new(set)];
+    assert_eq!(population.context(0).bands, 1);
+    let mut net = TestNet::new(population);
+    (1..4).for_each(|who| net.start_node(who, |_| true));
+    net.start_builder();
+    net.publish(0, large_blob());
+    net.run_for(ms(2000));
+    assert!(strands_seeded(&net).is_some_and(|strands| strands < 3 * NEEDED));
+    assert!(net.mail(1).iter().any(|message| matches!(message, Message::Slim(_))));
+    net.finish();
+    assert_available(&net, &[1, 2, 3]);
+}
+
+#[test]
 fn every_node_rebuilds_its_samples_of_a_dead_lane_at_once() {
     cov_mark::check!(rows_are_asked_for_ahead);
     let population = population();

@@ -153,7 +153,7 @@ impl Intake {
         let share =
             ORPHANS_MAX as u128 * u128::from(set.stake(from)) / u128::from(set.total_stake());
         let orphans = &mut self.senders.entry(from).or_default().orphans;
-        if orphans.len() >= (share as usize).max(2 * slot.kept.count()) {
+        if orphans.len() >= (share as usize).max(2 * slot.kept.lanes().count()) {
             orphans.pop_front();
         }
         orphans.push_back(piece);

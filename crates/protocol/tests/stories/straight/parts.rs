@@ -109,7 +109,7 @@ fn the_unheard_go_last_and_runs_are_short() {
     // The first strands are sent while the others are still arriving.
     assert!(recipients[last_heard / 2..last_heard].iter().all(|&who| who >= 10));
     let longest = recipients.chunk_by(|a, b| a == b).map(<[_]>::len).max().unwrap();
-    assert!((4..=10).contains(&longest), "{longest}");
+    assert!((4..=8).contains(&longest), "{longest}");
 }
 
 #[test]
