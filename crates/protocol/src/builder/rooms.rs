@@ -58,18 +58,17 @@ pub(super) struct Rooms {
     has_enough: bool,
     /// The pages that take as long on an uplink as one strand.
     strand_pages: f64,
-    /// When the next slot starts, after which no spare strand is dealt, and the deadline.
-    ends: [Time; 2],
+    deadline: Time,
     resting_stake: u64,
 }
 
 impl Rooms {
-    /// For a blob of which `needed` strands suffice. The slot has the `set`, and `ends` as that field says.
+    /// For a blob of which `needed` strands suffice. The slot has the `set` and the `deadline`.
     pub fn new(
         env: &Env,
         (set, route): (Arc<ValidatorSet>, Route),
         needed: usize,
-        ends: [Time; 2],
+        deadline: Time,
     ) -> Self {
         let honest_share = seeding::honest_share(&env.network());
         Self {
@@ -81,7 +80,7 @@ impl Rooms {
             honest_share,
             has_enough: false,
             strand_pages: route.strand_pieces as f64 / set.len() as f64,
-            ends,
+            deadline,
             resting_stake: 0,
             set,
         }
@@ -109,7 +108,7 @@ impl Rooms {
     pub fn next_at(&self, departures: &Departures) -> Option<Time> {
         let turn_at = departures.due(self.turns);
         let waiting = self.waiting.first().map(|&(due, _)| due);
-        Time::earliest([Some(turn_at), waiting]).filter(|&at| at < self.end())
+        Time::earliest([Some(turn_at), waiting]).filter(|&at| at < self.deadline)
     }
 
     /// The next deal, if there is one that is due `by` then. `next_turn` says whose turn comes next.
@@ -171,11 +170,6 @@ impl Rooms {
         });
         let lost = held.sum::<f64>().min((1.0 - self.honest_share) * self.turns as f64);
         self.strands.saturating_sub(lost as usize)
-    }
-
-    fn end(&self) -> Time {
-        let [next_slot, deadline] = self.ends;
-        if self.has_enough { next_slot.min(deadline) } else { deadline }
     }
 
     fn take(&mut self, index: usize, due: Time) -> Deal {

@@ -18,7 +18,7 @@ pub(super) struct Direct {
     pub sender: Straight,
     pub intake: Intake,
     pub reporter: Reporter,
-    /// Until when it sends no pieces, because its own wait in the socket.
+    /// Until when it sends no bulk, because its own pieces wait in the socket.
     reads_until: Option<Time>,
 }
 
@@ -60,6 +60,11 @@ impl Direct {
         }
     }
 
+    /// Whether this node must read its pieces before it sends any bulk.
+    pub fn reads_first(&self) -> bool {
+        self.reads_until.is_some()
+    }
+
     /// The next word for the builder or for a distributor.
     pub fn next_control(&mut self, now: Time, slot: &SlotContext) -> Option<Addressed> {
         self.reporter.next_message(slot).or_else(|| self.intake.next_message(now))
@@ -72,10 +77,6 @@ impl Direct {
         slot: &SlotContext,
         lowest: Class,
     ) -> Option<Addressed> {
-        // What this slot can do without must not hold up the next.
-        let lowest =
-            if env.now() < slot.info.next_start() { lowest } else { lowest.min(Class::Needed) };
-        let lowest = if self.reads_until.is_some() { Class::Page } else { lowest };
         let paced_until = self.sender.wake_at();
         let next = self.sender.next_message(env, lowest);
         if self.sender.wake_at() != paced_until {

@@ -41,7 +41,7 @@ pub(super) struct Intake {
     has_listed_suppliers: bool,
     /// When it last looked at its pace, and the pieces that it had by then.
     reviewed: Option<(Time, usize)>,
-    /// Until when the flow shows the socket's losses, and so nothing of the supply.
+    /// Until when the flow still has the pace that overflowed the socket.
     steady_until: Time,
 }
 
@@ -88,12 +88,16 @@ impl Intake {
         }
         self.reviewed = Some((env.now(), pieces));
         let (most, mut need) = (link_pieces_per_s(env), self.need);
+        // The last change has yet to show.
+        if env.now() < self.steady_until {
+            return;
+        }
         if env.downlink().overrun_at().is_some_and(|at| at > since) {
             cov_mark::hit!(custodian_slows_its_distributors);
             let read = (INTAKE_SHARE * (pieces - before) as f64 / span.as_secs_f64()) as u32;
             need.pieces_per_s = read.clamp(need.pieces_per_s.div_ceil(2), need.pieces_per_s);
             self.steady_until = env.now() + NEED_REPEAT;
-        } else if env.now() >= self.steady_until {
+        } else {
             need.pieces_per_s =
                 most.min(need.pieces_per_s.saturating_add(need.pieces_per_s.div_ceil(8)));
             let measured = supply.map(|supply| (100.0 * supply) as u8);
