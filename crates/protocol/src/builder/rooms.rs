@@ -4,20 +4,22 @@
 //! for its own distributor, and others pass it. A validator that reports nothing has room for all.
 //!
 //! Invariants:
-//! - Nobody has more turns by any time than if all had reported nothing. So a report lowers only its
-//!   sender's share, and to overstate gains nothing.
+//! - All have their turns by one clock, and nobody can slow that down. So a report lowers only its
+//!   sender's share, and to overstate gains no more than to keep silent.
 //! - Room grows by itself between reports, so it is not lowered by drowning the builder.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use larkspur_grid::StrandLayout;
 use larkspur_wire::{Room, Time, Validator, ValidatorSet, seeding};
 
 use super::departures::Departures;
 use crate::endpoint::Env;
 use crate::route::Route;
-use crate::tuning::straight::{PAGES_SHARE, SPARE_LAG};
+use crate::tuning::straight::{PAGES_SHARE, SPARE_LAG, TURNS_HASTE};
 
 /// Who gets one strand, and when.
 #[derive(Clone, Copy)]
@@ -51,6 +53,10 @@ pub(super) struct Rooms {
     /// The accounts that have a `due`, by that.
     waiting: BTreeSet<(Time, usize)>,
     turns: usize,
+    /// The turns that come sooner while there are not enough strands, and the time that they have gained. They
+    /// end where the others could take the indexes that the honest need.
+    hasty_turns: Range<usize>,
+    gained: Duration,
     strands: usize,
     /// How many strands must reach honest distributors, and the least share of the stake that those have.
     enough: usize,
@@ -63,20 +69,25 @@ pub(super) struct Rooms {
 }
 
 impl Rooms {
-    /// For a blob of which `needed` strands suffice. The slot has the `set` and the `deadline`.
+    /// For a blob of this `layout`. The slot has the `set` and the `deadline`.
     pub fn new(
         env: &Env,
         (set, route): (Arc<ValidatorSet>, Route),
-        needed: usize,
+        layout: &StrandLayout,
         deadline: Time,
     ) -> Self {
         let honest_share = seeding::honest_share(&env.network());
+        let first_spare = seeding::worst_case(&env.network(), layout.needed());
+        let enough = (first_spare as f64 * honest_share) as usize;
+        let affordable = layout.strand_count().saturating_sub(enough) as f64 / (1.0 - honest_share);
         Self {
+            hasty_turns: first_spare..affordable as usize,
+            gained: Duration::ZERO,
             accounts: vec![Account::default(); set.len()],
             waiting: BTreeSet::new(),
             turns: 0,
             strands: 0,
-            enough: (seeding::worst_case(&env.network(), needed) as f64 * honest_share) as usize,
+            enough,
             honest_share,
             has_enough: false,
             strand_pages: route.strand_pieces as f64 / set.len() as f64,
@@ -106,7 +117,7 @@ impl Rooms {
 
     /// The earliest time at which there may be a further deal.
     pub fn next_at(&self, departures: &Departures) -> Option<Time> {
-        let turn_at = departures.due(self.turns);
+        let turn_at = self.turn_at(departures);
         let waiting = self.waiting.first().map(|&(due, _)| due);
         Time::earliest([Some(turn_at), waiting]).filter(|&at| at < self.deadline)
     }
@@ -120,13 +131,17 @@ impl Rooms {
     ) -> Option<Deal> {
         loop {
             self.next_at(departures).filter(|&at| at <= by)?;
-            let turn_at = departures.due(self.turns);
+            let turn_at = self.turn_at(departures);
             if let Some(&(due, index)) =
                 self.waiting.first().filter(|(due, _)| *due <= turn_at.max(now))
             {
                 return Some(self.take(index, due));
             }
             let index = self.set.index_of(next_turn()?)?;
+            if !self.has_enough && self.hasty_turns.contains(&self.turns) {
+                let gap = departures.due(self.turns + 1).since(departures.due(self.turns));
+                self.gained += gap.mul_f64(TURNS_HASTE);
+            }
             self.turns += 1;
             let account = &mut self.accounts[index];
             (account.owed, account.turn_at) = (account.owed + 1, turn_at);
@@ -170,6 +185,12 @@ impl Rooms {
         });
         let lost = held.sum::<f64>().min((1.0 - self.honest_share) * self.turns as f64);
         self.strands.saturating_sub(lost as usize)
+    }
+
+    /// When the next turn comes.
+    fn turn_at(&self, departures: &Departures) -> Time {
+        let is_beyond = !self.has_enough && self.turns >= self.hasty_turns.end;
+        departures.due(self.turns) - if is_beyond { Duration::ZERO } else { self.gained }
     }
 
     fn take(&mut self, index: usize, due: Time) -> Deal {

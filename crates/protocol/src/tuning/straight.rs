@@ -34,12 +34,14 @@ pub const SUPPLIERS_KNOWN_AT: f64 = 0.6;
 /// By how many percent the supply must be short of the whole, for a custodian to tell the distributors. Far ones
 /// make a healthy network look about so much poorer at first. After that, a third as much of a change is told.
 pub const SUPPLY_STEP: u8 = 24;
+/// How long after its own last piece a member leaves a count that is sure to pass, before it streams.
+pub const COUNT_AFTER_PIECES: Duration = ms(700);
 
 // A distributor.
 
 /// How long a distributor waits for "enough" once it has sent a custodian all that should suffice: a round trip
-/// to nearly everybody.
-pub const ENOUGH_AWAITED: Duration = ms(300);
+/// to nearly everybody, and the time by which far distributors are behind.
+pub const ENOUGH_AWAITED: Duration = ms(400);
 /// How long before the first part of a blob reaches a distributor it takes the custodians' clocks to have started.
 /// That part has had to travel, and a downlink's queue has room for so much.
 pub const CLOCK_LEAD: Duration = ms(40);
@@ -66,5 +68,8 @@ pub const DEALT_AHEAD: Duration = ms(60);
 /// How much later than another a spare strand fits a distributor's room. By then the distributor has
 /// been idle for a round trip, in which its custodians could have said that they have enough.
 pub const SPARE_LAG: Duration = ms(700);
+/// The share of the time between spare turns that is left out while too few strands have found room. Rich validators on
+/// slow links leave most turns unused, and the others' then have to come sooner.
+pub const TURNS_HASTE: f64 = 0.6;
 /// The share of a distributor's room that pages may take besides.
 pub const PAGES_SHARE: f64 = 0.5;

@@ -39,12 +39,12 @@ fn a_report_lowers_only_its_senders_share() {
     let unreported = strands_within(&mut builder(|_| None), 1200);
     let reported = strands_within(&mut builder(|who| (who < COLLUDERS).then_some(SLOW)), 1200);
     assert!(reported[..COLLUDERS].iter().all(|strands| (2..=3).contains(strands)), "{reported:?}");
-    assert_eq!(reported[COLLUDERS..], unreported[COLLUDERS..]);
+    assert!((COLLUDERS..NODES).all(|who| reported[who] >= unreported[who]), "{reported:?}");
 }
 
 #[test]
 fn overstating_gains_nothing() {
-    let unreported = strands_within(&mut builder(|_| None), 1200);
+    let unreported = strands_within(&mut builder(|who| (who >= COLLUDERS).then_some(SLOW)), 1200);
     let mut net = builder(|who| Some(if who < COLLUDERS { ENDLESS } else { SLOW }));
     let reported = strands_within(&mut net, 1200);
     assert!((0..COLLUDERS).all(|who| reported[who] <= unreported[who]), "{reported:?}");
