@@ -6,6 +6,8 @@
 
 **Rejected.** To cap the stream at the setting. Its default is 50, so every member that has the 250 Mbit/s which a full blob needs, and has not said so, would miss its vote under attack. That was not built.
 
+**Tried.** A ceiling that applies only where the operator has set the rate passes the test. It was part of a controller that is slower under attack, and went with it ([the trial](../home-links.md)).
+
 **Test.** `a_stream_keeps_to_the_downlink_that_is_set`, marked.
 
 **Found by.** A tester, on real processes.

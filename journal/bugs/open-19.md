@@ -8,6 +8,8 @@ That passed: 139 of 139 members were on time, and the last at 3,358 ms (simulate
 **Open.** The first seed passes with 15% of a full blob in place of 22%, and with the fallbacks for 150 and 250 Mbit/s. The size was measured at full scale, and was not changed on the word of a smaller run. Set builders' `holdable_bytes` for a margin.
 That the chain's own data ignores the size is [deadline-4](deadline-4.md).
 
+**Tried.** The scenario passed with [another controller](../home-links.md), which lost at full size. There, today's members miss 12 MiB at 50 Mbit/s: only 19 to 40% are on time (simulated, three seeds).
+
 **Test.** `scenarios/sizes/ratio-fallback.toml` is expected to fail. It has the worse of the two seeds.
 
 **Found by.** An independent check.

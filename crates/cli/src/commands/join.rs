@@ -95,7 +95,7 @@ fn configure(arguments: &Arguments) -> Outcome<Config> {
     }
     let any_port = SocketAddr::new(route_to(Contact::from(contact).address)?.ip(), 0);
     config.link.listen = any_port;
-    (config.link.up_mbit, config.link.down_mbit) = (UNSHAPED_MBIT, Some(UNSHAPED_MBIT));
+    (config.link.up_mbit, config.link.down_mbit) = (UNSHAPED_MBIT, UNSHAPED_MBIT);
     config.discovery.listen = Some(any_port);
     config.discovery.boot = vec![boot];
     config.gateway.enabled = arguments.gateway;

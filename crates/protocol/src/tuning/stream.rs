@@ -41,15 +41,6 @@ pub const FLOODED_RATE: f32 = 10_000_000.0;
 /// How long after the deadline a stream may go without a new piece before an ordinary download takes over.
 pub const STALL: Duration = ms(1000);
 
-// A member's samples, which it takes from the blob if it expects no count.
-
-/// How much longer a stream takes than its link does for the pieces: by this factor, and by the rebuilding and the sync.
-pub const STREAM_TAKES: (f32, Duration) = (1.08, ms(80));
-/// How long before it must give up a member asks for its samples after all, if the blob looks like being late.
-pub const SAMPLES_TAKE: Duration = ms(900);
-/// How late the blob must look for it to ask any earlier.
-pub const FORECAST_ERROR: Duration = ms(300);
-
 // Requests.
 
 /// The time between two rounds of planning.
@@ -98,8 +89,6 @@ pub const RETRY_PAUSE: Duration = ms(200);
 pub const LAST_PIECES: usize = 24;
 /// The strands whose missing pieces one job computes: about 3 ms of work.
 pub const STRANDS_IN_JOB: usize = 16;
-/// The rows that one job rebuilds for a member's samples: about 2 ms of work.
-pub const ROWS_IN_JOB: usize = 6;
 /// The share of the blob from which a member writes its pieces as they come. Few get so far in a healthy slot.
 pub const WRITES_FROM_SHARE: f32 = 0.25;
 /// The fewest pieces that are worth a write by themselves.
@@ -109,46 +98,31 @@ pub const PIECES_IN_WRITE: usize = 256;
 
 /// The bytes that a piece takes on the link, with the siblings that it needs on average.
 pub const PIECE_LINK_BYTES: f32 = 1140.0;
-/// The bytes that a piece takes on the link besides itself and its proof.
-pub const PIECE_HEADERS_BYTES: usize = 60;
-/// What a request costs the member's rate besides its pieces, in pieces. That paces those of which little is expected.
-pub const REQUEST_PRICE: f32 = 0.1;
+/// What a request costs the member's rate besides its pieces, in pieces. It and its bitmap or notice are small, but
+/// a shared interface counts datagrams.
+pub const REQUEST_PRICE: f32 = 0.5;
 /// The longest time whose unused rate a member saves up.
 pub const BUDGET_SAVED: Duration = ms(20);
-/// The most that a member asks for beyond its rate in place of pieces that have not come, as a share of that rate:
-/// while its link has room, and while that is full.
-pub const REFUND_SHARES: [f32; 2] = [0.6, 0.25];
-/// The queue that a member keeps at its own end, so that uneven answers leave no gaps on the link.
-pub const QUEUE_SOUGHT: Duration = ms(20);
-/// The time in which it means to correct the queue. Answers lag by about as much, so any less would make it swing.
-pub const DRAINED_IN: Duration = ms(350);
-/// The share of the capacity from which the link counts as full.
-pub const FILLED_SHARE: f32 = 0.96;
-/// How much more a member asks for, for each share of the capacity that is idle.
-pub const IDLE_GAIN: f32 = 2.5;
-/// The weight of the latest tick in the mean of the other traffic.
-pub const OTHERS_WEIGHT: f32 = 0.04;
-/// The share of the capacity that a member asks for whatever else arrives.
-pub const LEAST_SHARE: f32 = 0.3;
-/// The share of the capacity that arrives if a queue is at the member's own link, and so is no congestion.
-pub const CARRIED_SHARE: f32 = 0.92;
-/// The least capacity, in bytes a second, from which a member that has backed off can still recover in a slot.
+/// The most that a member asks for beyond its rate in place of pieces that have not come, as a share of that rate.
+pub const REFUND_SHARE: f32 = 0.6;
+/// The least rate, in bytes a second, from which a member that has backed off can still recover in a slot.
 pub const RATE_MIN: f32 = 500_000.0;
-/// The share of its link that a member asks for in any case, once it has given up on a count. The queue may be that of
-/// neighbours, or of colluders' chatter, which never back off. It grows from the first to the second as other traffic
-/// takes more than the first leaves: a full link drops all alike, so only then does asking for more bring much more.
-pub const INSISTED_SHARES: [f32; 2] = [0.85, 1.0];
-/// The most that the capacity is taken to be beyond the guess, as a multiple of the fastest arrivals so far.
+/// How far a member backs off once it has given up on a count: to this share of its first guess, or of the fastest
+/// arrivals if that is less. The queue may be that of neighbours, or of colluders' chatter, which never back off.
+pub const INSISTED_SHARES: [f32; 2] = [0.9, 0.92];
+/// The most that a member asks for, as a multiple of the fastest arrivals so far.
 pub const RATE_AHEAD: f32 = 2.2;
-/// What the capacity is multiplied by in each tick in which it holds the member back, and shows no limit.
-pub const CAPACITY_GROWTH: f32 = 1.03;
-/// The same under congestion: at its first sign, and at its worst.
-pub const CAPACITY_DECAY: [f32; 2] = [0.997, 0.98];
+/// What the rate is multiplied by in each tick: while the link is idle or has shown no limit, and near its limit.
+pub const RATE_GROWTH: [f32; 2] = [1.03, 1.003];
+/// The same while the link is full, and while datagrams are delayed or dropped at this end.
+pub const RATE_DECAY: [f32; 2] = [0.997, 0.98];
 /// The ticks in which the fastest arrivals are sought, and those whose mean is compared with them.
 pub const PLATEAU_TICKS: [usize; 2] = [40, 12];
 /// The share of the fastest arrivals above which that mean shows a full link. Pieces from thousands of
 /// senders come in bursts, and only a bottleneck makes them so even.
 pub const PLATEAU_SHARE: f32 = 0.94;
+/// The share up to which the rate may still grow, by a tenth at most, while the pongs show no queue at all.
+pub const BRIMMING_SHARE: f32 = 0.99;
 /// The share of the fastest arrivals above which a member asks for nothing that may well come twice.
 pub const BUSY_SHARE: f32 = 0.75;
 /// The custodians that a member pings, one in each tick, to see the queue at its own end.

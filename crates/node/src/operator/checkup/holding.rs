@@ -66,10 +66,10 @@ fn judge_sizes(
     let outlook = format!("{when}, members with this link hold {}", held.join(", or "));
     let falls_short = sizes.iter().any(|(own, published)| own.bytes < published.bytes);
     let asked = network.member_down_mbit;
-    if link.down_mbit() < f64::from(asked) && falls_short {
+    if link.down_mbit < f64::from(asked) && falls_short {
         return Check::Blob.failed(format!(
             "the chain asks members for {asked} Mbit/s down, and `link.down_mbit` is {}: {outlook}",
-            link.down_mbit()
+            link.down_mbit
         ));
     }
     Check::Blob.passed(outlook)
@@ -91,7 +91,7 @@ pub(super) fn check_buffers(network: &Network, link: &Link) -> Finding {
 
 fn judge_buffer(network: &Network, link: &Link, bytes: usize) -> Finding {
     let share_of_full_size = network.capacity() as f64 / f64::from(32 << 20);
-    let mbit = link.down_mbit().min(STREAM_MBIT_MAX * share_of_full_size);
+    let mbit = link.down_mbit.min(STREAM_MBIT_MAX * share_of_full_size);
     let lasts_ms = 8.0 * bytes as f64 / BOOKKEEPING / mbit / 1e3;
     let seen = format!(
         "a socket's buffer holds {lasts_ms:.0} ms of a blob that comes at {mbit:.1} Mbit/s"
@@ -131,7 +131,7 @@ mod tests {
     fn the_advised_sysctl_is_enough() {
         for (mib, down_mbit) in [(32, 100.0), (128, 1000.0), (128, 10_000.0), (1024, 100_000.0)] {
             let network = Network { blob_bytes: Some(mib << 20), ..NETWORK };
-            let link = Link { down_mbit: Some(down_mbit), ..Link::default() };
+            let link = Link { down_mbit, ..Link::default() };
             let advice = judge_buffer(&network, &link, STOCK_BYTES).message;
             let advised = advice.split([' ', ',']).filter_map(|word| word.parse().ok()).next_back();
             let asked = receive_buffer_bytes(link.rates().down_bits_per_s);
@@ -143,11 +143,7 @@ mod tests {
     #[test]
     fn a_downlink_that_cannot_hold_the_builders_fallback_fails() {
         let finding = |down_mbit| {
-            judge_blob_among(
-                &NETWORK,
-                &Link { down_mbit: Some(down_mbit), ..Link::default() },
-                &[10_000],
-            )
+            judge_blob_among(&NETWORK, &Link { down_mbit, ..Link::default() }, &[10_000])
         };
         assert_eq!(finding(250.0).outcome, Outcome::Passed);
         assert_eq!(finding(50.0).outcome, Outcome::Failed);

@@ -121,7 +121,7 @@ async fn check_clock(service: &Service, boot: &[Enr]) -> Finding {
 async fn check_rate(service: &Service, boot: &[Enr], link: &Link, direction: Direction) -> Finding {
     let (check, key, configured) = match direction {
         Direction::Up => (Check::Uplink, "link.up_mbit", link.up_mbit),
-        Direction::Down => (Check::Downlink, "link.down_mbit", link.down_mbit()),
+        Direction::Down => (Check::Downlink, "link.down_mbit", link.down_mbit),
     };
     let mut best: Option<f64> = None;
     for peer in boot {

@@ -198,7 +198,6 @@ impl Config {
     /// What a node is set to.
     pub fn node_settings(&self) -> NodeSettings {
         NodeSettings {
-            seeks_downlink: self.link.down_mbit.is_none(),
             retention: self.custody_s.map(Duration::from_secs),
             confirm: self.confirm.into(),
             holdable_bytes: self.holdable_bytes,
@@ -275,7 +274,7 @@ impl Config {
                  1024. For shorter blobs, lower `network.grid`",
             ),
             (is_rate(link.up_mbit), "link.up_mbit", rate),
-            (is_rate(link.down_mbit()), "link.down_mbit", rate),
+            (is_rate(link.down_mbit), "link.down_mbit", rate),
             (gateway.read_mbit.is_none_or(is_rate), "gateway.read_mbit", rate),
             (
                 gateway

@@ -80,8 +80,8 @@ pub struct Link {
     pub map_ports: bool,
     /// The most that the node sends, in Mbit/s.
     pub up_mbit: f64,
-    /// The most that the node asks to be sent, in Mbit/s. Without it, a member's stream finds the link's rate.
-    pub down_mbit: Option<f64>,
+    /// What the link can receive, in Mbit/s.
+    pub down_mbit: f64,
 }
 
 impl Default for Link {
@@ -92,19 +92,14 @@ impl Default for Link {
             public_port: None,
             map_ports: true,
             up_mbit: 25.0,
-            down_mbit: None,
+            down_mbit: 50.0,
         }
     }
 }
 
 impl Link {
-    /// What the link is taken to receive, in Mbit/s.
-    pub(crate) fn down_mbit(&self) -> f64 {
-        self.down_mbit.unwrap_or(50.0)
-    }
-
     pub(crate) fn rates(&self) -> LinkRates {
-        LinkRates { up_bits_per_s: bits(self.up_mbit), down_bits_per_s: bits(self.down_mbit()) }
+        LinkRates { up_bits_per_s: bits(self.up_mbit), down_bits_per_s: bits(self.down_mbit) }
     }
 }
 
