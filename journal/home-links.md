@@ -79,5 +79,5 @@ Paths have about 46 B where 34 would do, which is 1%. Pieces with no path would 
 
 ## What else the design needs
 
-Three stories in `margins.rs` make a member late by keeping a sample from it, so they need another way. `crowded-liar` failed its share of honest nodes narrowly, which was not traced to the design.
+Three stories in `margins.rs` make a member late by keeping a sample from it, so they need another way. `crowded-liar` failed with it (6 to 15 of 437 honest nodes missed, and 5 may), and was not run without it.
 `ratio-fallback` passed with it ([open-19](bugs/open-19.md)), as did deadline-5's test. The lab has no attack on its new rules but hoarding that begins late.
