@@ -85,7 +85,9 @@ pub(crate) struct Straight {
 
 impl Straight {
     pub fn of(network: &Network, set: &ValidatorSet) -> Option<Self> {
-        let (route, duties) = (Route::of(network, set)?, set.duties(network)?);
+        // Where everybody keeps the whole blob, the rates for relaying are asked, which are enough either way.
+        let duties = set.duties(network).filter(|duties| duties.bands() > 1)?;
+        let route = Route::of(network, set)?;
         let piece = PIECE_LINK_BITS as f64 / window_s(network, PIECES_S);
         let row = network.side.half() as f64 * CELL_BITS / window_s(network, TALK_S);
         Some(Self {
