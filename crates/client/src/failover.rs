@@ -15,7 +15,7 @@ use larkspur_rollup::proof::Trusted;
 
 use crate::error::ClientError;
 use crate::follow::Following;
-use crate::gateway::{Gateway, PROOF_BYTES_MAX};
+use crate::gateway::{ANSWER_BYTES_MAX, Gateway};
 use crate::race::{Progress, Race};
 use crate::verify::{self, Unproven, Verified};
 
@@ -62,13 +62,10 @@ impl Gateways {
         self.put_as(true, payload.into(), namespace)
     }
 
-    /// The payload that `commitment` names, checked against its digest.
+    /// The payload that `commitment` names, checked against its digest. One of over 128 MiB needs its generic commitment.
     pub fn get(&self, commitment: &Commitment) -> Result<Bytes, ClientError> {
         let path = format!("/get/{commitment}");
-        let bytes_max = match commitment {
-            Commitment::Generic(place, _) => place.bytes().len().min(BLOB_BYTES_MAX),
-            Commitment::Keccak(_) => BLOB_BYTES_MAX,
-        };
+        let bytes_max = length_max(commitment);
         self.ask(
             READ_PATIENCE,
             move |gateway, progress| gateway.download(&path, bytes_max, progress),
@@ -86,7 +83,7 @@ impl Gateways {
         commitment: &Commitment,
         trusted: &Trusted,
     ) -> Result<Verified, ClientError> {
-        self.prove(format!("/proof/{commitment}"), |json| {
+        self.prove(format!("/proof/{commitment}"), length_max(commitment), |json| {
             Verified::check(json, trusted, Some(commitment))
         })
     }
@@ -98,9 +95,11 @@ impl Gateways {
         slot: u64,
         trusted: &Trusted,
     ) -> Result<Vec<Commitment>, ClientError> {
-        self.prove(format!("/v1/namespaces/{namespace}/slots/{slot}/proof"), |json| {
-            Ok(verify::parse(json)?.verify_listing(trusted, namespace, slot)?)
-        })
+        self.prove(
+            format!("/v1/namespaces/{namespace}/slots/{slot}/proof"),
+            ANSWER_BYTES_MAX,
+            |json| Ok(verify::parse(json)?.verify_listing(trusted, namespace, slot)?),
+        )
     }
 
     /// The listing of `namespace` in every slot from `from` on, each once and in order.
@@ -136,11 +135,14 @@ impl Gateways {
     fn prove<T>(
         &self,
         path: String,
+        payload_bytes_max: usize,
         check: impl Fn(&[u8]) -> Result<T, Unproven>,
     ) -> Result<T, ClientError> {
+        // A proof has the payload and a few columns, in base64.
+        let bytes_max = payload_bytes_max / 2 * 3;
         self.ask(
             READ_PATIENCE,
-            move |gateway, progress| gateway.download(&path, PROOF_BYTES_MAX, progress),
+            move |gateway, progress| gateway.download(&path, bytes_max, progress),
             |_, json| Ok(check(&json)?),
         )
     }
@@ -187,5 +189,15 @@ impl Gateways {
             }
         }
         Err(ClientError::least_final(errors))
+    }
+}
+
+/// The most bytes that are read for the payload of `commitment`. No gateway's word raises that.
+fn length_max(commitment: &Commitment) -> usize {
+    match commitment {
+        Commitment::Generic(place, _) => {
+            place.bytes().len().clamp(ANSWER_BYTES_MAX, BLOB_BYTES_MAX)
+        }
+        Commitment::Keccak(_) => ANSWER_BYTES_MAX,
     }
 }

@@ -6,7 +6,6 @@ use std::io::{BufReader, Read};
 use std::time::Duration;
 
 use bytes::Bytes;
-use larkspur_grid::BLOB_BYTES_MAX;
 use larkspur_rollup::namespace::Namespace;
 use larkspur_text::root_cause;
 use reqwest::Certificate;
@@ -21,10 +20,8 @@ use crate::stream::Stream;
 
 /// How long a get or a put waits for its answer. A gateway waits up to half an hour for the chain's finality.
 const ANSWER_TIMEOUT: Duration = Duration::from_mins(33);
-/// The longest answer that is read, but for a payload or a proof.
+/// The longest answer that is read, unless the caller's own commitment names a longer payload.
 pub(crate) const ANSWER_BYTES_MAX: usize = 128 << 20;
-/// A proof has up to a blob, in base64.
-pub(crate) const PROOF_BYTES_MAX: usize = BLOB_BYTES_MAX / 2 * 3;
 const REFUSAL_BYTES_MAX: usize = 4096;
 
 #[derive(Deserialize)]
