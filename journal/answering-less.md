@@ -6,6 +6,29 @@ assumes a third, that was 53 of 65 million datagrams by 4.1 s (`bft`, simulated 
 
 The lab could not say who sent what to whom, so the first step was a census. `summary.json` has it as `datagrams_by_kind`.
 
+## Results
+
+**Both aims were missed.** These are honest nodes' datagrams in millions, simulated at full size. Each is one run on one seed, so none is a headline.
+
+| | Before | After | Members' p99, ms | Honest nodes with their samples |
+|---|---|---|---|---|
+| `bft` by the deadline, seed 9101 | 64.7 by 4.1 s, in an earlier trial on seed 1 | 33.4 | 1,363 | all |
+| `bft`, the whole slot | not run | 42.2 | | |
+| `hostile-ruthless` by 4.1 s, seed 1 | 48.4 | 45.1 | 2,948 before, 2,925 after | all, before and after |
+
+On one seed at grid 64, `bft` has a p99 of 1,241 ms before and 1,234 after. Each rule acts on its own kinds of datagram, so the census tells them apart:
+
+| To colluders, in `bft` | The earlier trial, by 4.1 s | Now, by the deadline | Now, in the whole slot |
+|---|---|---|---|
+| Streamed pieces | 22.6 | 0.4 | 0.4 |
+| Samples' cells | 10.8 | 6.8 | 6.8 |
+| Spreading and repair | 8.0 | 5.7 | 5.7 |
+| Pings and pongs | 2.5 | 0.2 | 0.2 |
+| Downloaded cells | 6.1 | 5.8 | 13.0 |
+
+In `hostile-ruthless` only the lottery applies, and pongs to colluders fall from 3.9 to 0.3. What keeps `bft` above 30 is the blob that each colluding member downloads. An honest
+member that confirms blobs asks for just the same.
+
 ## The rules
 
 All are in version 2 only.
@@ -48,6 +71,6 @@ custodians may be a member's landmarks. Flooding those would make the member see
 
 ## What bounds `hostile-ruthless`
 
-Every honest uplink is full, so what is refused to one kind goes to hoarded pieces. Those take 11.7 million, which is 3.6 times an even share of each lane,
+Every honest uplink is full, so what is refused to one kind goes to hoarded pieces. Those take 11.8 million, which is 3.6 times an even share of each lane,
 where an honest member needs 2.9 (derived). A lower quota would starve honest members first. Samples' cells for colluders take 10.4 million. Fewer servers would make
 [verdict-42](bugs/verdict-42.md) more frequent, and curing that needs 40 servers, or 2 million more. So that bug and this aim pull against each other, and neither moved.

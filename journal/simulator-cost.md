@@ -61,3 +61,30 @@ book, and hosts that run in alternate directions. Each pair ran once, side by si
 | `hostile-liar`, full scale, silence trusted, cut at 4.1 s | 489 | 490 |
 
 Only the small network gains, so the three trials were dropped. **A hostile slot is no cheaper.**
+
+## A profile of memory
+
+512 MiB for 10,000 nodes needed a leaner simulator. A sampled heap of `hostile-ruthless` at full scale, cut at 4.1 s, had 17.3 GB live, and nothing over a tenth of that:
+
+| What | GB |
+|---|---|
+| Datagrams that nodes keep: pages, and each piece once for each hop | 1.8 |
+| Handles to pieces and pages, in stores and queues | 2.2 |
+| Members' trees, bitmaps and sources | 3.8 |
+| Requests for samples that custodians hold | 1.4 |
+| Colluders' plans | 1.0 |
+| Packets in flight; tags against replays; parity of members' drafts; manifests | 1.0; 0.8; 0.8; 0.6 |
+
+What grows with the blob is the first two rows and the manifests, so those were changed. A piece or a page is now a pointer and a hop, of 16 bytes. Nodes share them across
+hops, and share a manifest through the memo from the moment that they decode it. A lane's store no longer doubles just as it is complete, and colluders free their plans.
+
+| Simulated, one slot | GB before | After | Trace |
+|---|---|---|---|
+| `hostile-ruthless --grid 32`, version 1 | 0.34 | 0.29 | the same hash |
+| 512 MiB to 10,000 homes, scaled to grid 64 | 1.96 | 1.42 | differs: it also has the rules of [answering less](answering-less.md) |
+| The same at grid 128 | not run | 3.80 | |
+
+At full scale the resident peak is now 19.2 GB for that `hostile-ruthless`, and 11.0 for a whole slot of `bft`. Neither has a like run from before: the profiled one peaked at 22.4 under another allocator.
+
+A straight line through the table's last two rows gives 39 GB and 65 minutes of CPU at full scale (derived). That run was not made. **Nothing here makes a slot quicker.** The profile of time is as flat as
+before, with 7% in the coding kernel at its top.
