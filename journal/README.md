@@ -26,6 +26,9 @@ since changed, which [Plain names](names.md) translates.
 - [Shallow queues and policers](shallow-queues.md)
 - [Probing the path with the longest datagram](path-probes.md)
 - [The tall grid](tall-grid.md)
+- [Each validator keeps only its share](shares.md)
+- [Slots that overlap](overlapping-slots.md)
+- [What a byte costs a validator and a builder](the-data-path.md)
 - [The wide grid lost to scattered lanes](wide-grid.md)
 
 ## Reaching a verdict
@@ -38,6 +41,9 @@ since changed, which [Plain names](names.md) translates.
 - [Members hold the blob, and confirm it](holding.md), and [stream it while it is seeded](streaming.md)
 - [Streams near the limit of the uplinks](streams-at-their-limit.md), [their last half second](the-end-of-a-stream.md), and [the strands that members ask for](common-strands.md). [Votes first, and one ring for all askers](votes-first.md)
 - [A member's narrow downlink, and guessing in place of bitmaps](narrow-downlinks.md)
+- [Streams on narrow downlinks: a controller that lost](home-links.md)
+- [Giving up later](giving-up-later.md)
+- [Answering colluders less](answering-less.md)
 - [A holder hands its blob on](handing-on.md)
 - [Repair that gets there](repair.md)
 - [One writer for a blob, and what follows a stream](one-writer-for-a-blob.md)
@@ -116,6 +122,8 @@ since changed, which [Plain names](names.md) translates.
 - [Keys under a password, and running what is in deploy/](keys-and-deployment.md)
 - [A reader of the manual](a-reader-of-the-manual.md): an independent check, from the manual alone
 - [One log of puts, and a status that follows from the ledger](a-log-of-puts.md)
+- [Three things that a gateway cannot know by itself](what-a-gateway-cannot-know.md)
+- [Tables of 65,536 payloads](paged-tables.md)
 - [An archive finds its own puts, and only a command names it](restores-without-guesses.md)
 - [The contract keeps every unexpired term](every-unexpired-term.md)
 - [One call decides whether a Nitro batch is invalid](nitro-validator.md)
