@@ -84,3 +84,17 @@ The doctor asked of each validator the uplink that relaying takes. It refused `m
 |---|---|---|
 | The first figures, and half of the lanes at most | 19, before the last 5 runs were lost to a bug in the lab | 0 |
 | With the coverage, and the builder's fixed costs | 2 | 0 |
+| With a node's own columns in its rows, and no credit for a late deadline in the small traffic | 0 | 0 |
+
+Those are the seeds that the figures were corrected on. No fresh ones have been run.
+
+## At full size
+
+Simulated, one slot and one seed each, with [straight sending](../spec/straight.md) where it applies. Times are the committee's p99.
+
+| Scenario | ms | |
+|---|---|---|
+| `hundred`: 100 equals, 128 MiB | 1,236 | Nobody was on time before. A node downloads 38% of the blob in the whole slot, under attack. Its lanes are 22% (derived). |
+| `mixed-500`, with a cap | 2,941 | Nobody was on time before. |
+| `staked-richest` | 1,484 | It was 1,810 in [an early run](stake.md). |
+| `bft-1000` | 2,414 | **Slower** than the 2,141 of [version 1](chains-at-full-scale.md). The lanes are the same four, but the pieces go straight, on uplinks of 25 Mbit/s. |
