@@ -10,6 +10,8 @@ That the chain's own data ignores the size is [deadline-4](deadline-4.md).
 
 **Tried.** The scenario passed with [another controller](../home-links.md), which lost at full size. There, today's members miss 12 MiB at 50 Mbit/s: only 19 to 40% are on time (simulated, three seeds).
 
-**Test.** `scenarios/sizes/ratio-fallback.toml` is expected to fail. It has the worse of the two seeds.
+**Narrowed.** Since members [give up later](../giving-up-later.md), the scenario passes on ten seeds of ten, with a p99 of 3,510 to 3,600 ms. That is past the usual 3,550 on half of them, so a member without a long record of quick syncs can still miss. The size has not been derived again.
+
+**Test.** `scenarios/sizes/ratio-fallback.toml`, which has the worse of the two seeds. What remains has no test.
 
 **Found by.** An independent check.
