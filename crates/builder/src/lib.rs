@@ -4,6 +4,7 @@
 //! packs them behind a table, by which anybody who can read the blob can find them. While
 //! full blobs are being denied, it keeps them small.
 
+pub mod batch;
 mod denial;
 mod offer;
 mod offer_server;

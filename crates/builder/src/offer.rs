@@ -34,7 +34,7 @@ pub struct Sender {
 }
 
 /// What a gateway says of a payload's turn, which a new builder could not know.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Standing {
     /// Whether its client is about to give up. If that client is modest, it then goes before its gateway's others.
     pub is_urgent: bool,

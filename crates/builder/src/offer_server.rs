@@ -2,7 +2,7 @@
 //!
 //! The offer port is the TCP port with the same number as the builder's UDP port. It speaks HTTP
 //! inside TLS, in which each side shows its own key. So the chain's word on who builds a slot is
-//! all that a gateway needs to find the builder and to know it. There is one route:
+//! all that a gateway needs to find the builder and to know it. Offers come singly, or in a [batch](crate::batch).
 //!
 //! `PUT /offers/{client}/{digest}` queues the body. With no body it renews an earlier offer, so a
 //! payload that has to wait is uploaded only once. The answer is 202, or 404 for a renewal of
@@ -29,7 +29,7 @@ use axum::body::{Body, HttpBody};
 use axum::extract::{Path, RawQuery, State};
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::IntoResponse;
-use axum::routing::put;
+use axum::routing::{post, put};
 use axum::{Extension, Router};
 use larkspur_http::http::{self, Caller, Problem};
 use larkspur_http::tls::SelfSigned;
@@ -37,11 +37,13 @@ use larkspur_http::uploads::{Uploads, drain};
 use larkspur_http::{Party, Pass};
 use larkspur_rollup::bundle::{Digest, Payload, Table, pack, payload_bytes_max};
 use larkspur_rollup::namespace::PutId;
+use larkspur_runtime::compute::compute;
 use larkspur_runtime::{steady_now, tasks};
 use larkspur_text::json::Hex;
 use larkspur_wire::{Decision, Keys, Network, PublicKey, SecretKey, SlotInfo, Time};
 use parking_lot::{Mutex, MutexGuard};
 
+use super::batch::{self, BATCH_BYTES_MAX, read_offers};
 use super::denial::{Fallback, Outcome, Outcomes};
 use super::offer::{Offer, Refusal, Sender, Standing};
 use super::queue::{BLOBS_MAX, Limits, Queue};
@@ -111,7 +113,9 @@ impl OfferServer {
         let server =
             Arc::new(Self { network, passes, uploads, queue, fallback: fallback.into(), outcomes });
         server.set_gateways(gateways);
-        let routes = Router::new().route("/offers/{client}/{digest}", put(offer));
+        let routes = Router::new()
+            .route("/offers/{client}/{digest}", put(offer))
+            .route("/offers/{client}", post(offer_batch));
         let (listener, tls) = (TcpListener::bind(address)?, SelfSigned::new(seed).acceptor());
         let serving =
             http::serve(listener, Some(tls), routes.with_state(server.clone()), pending());
@@ -239,10 +243,7 @@ async fn offer(
     headers: HeaderMap,
     body: Body,
 ) -> Result<impl IntoResponse, Problem> {
-    let Some(gateway) = server.admit(&caller) else {
-        let unknown = Problem::new(StatusCode::UNAUTHORIZED, "this gateway's key is not listed");
-        return Err(drain(body, unknown).await);
-    };
+    let Some(gateway) = server.admit(&caller) else { return Err(drain(body, unlisted()).await) };
     let Some(id) = id.strip_prefix("0x").and_then(PutId::parse) else {
         return Err(
             drain(body, Problem::bad_request("the digest or the namespace is malformed")).await
@@ -277,6 +278,37 @@ async fn offer(
         Refusal::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
     };
     Err(Problem::new(status, refusal))
+}
+
+async fn offer_batch(
+    State(server): State<Arc<OfferServer>>,
+    Extension(caller): Extension<Caller>,
+    Path(client): Path<u64>,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<Vec<u8>, Problem> {
+    let Some(gateway) = server.admit(&caller) else { return Err(drain(body, unlisted()).await) };
+    let (body, _held) = server.uploads.up_to(BATCH_BYTES_MAX).receive_held(gateway, body).await?;
+    let offers = compute(body.len(), move || read_offers(&body)).await;
+    let offers =
+        offers.map_err(|_| Problem::bad_request("an offer is malformed, or has a wrong digest"))?;
+    let (sender, start) =
+        (Sender { gateway, client }, header(&headers, SLOT_START_HEADER).map(Time));
+    let outcomes = offers.into_iter().map(|(id, standing, upload)| {
+        let mut queue = server.queue();
+        match queue.offer(id, upload, Offer { sender, start, standing }, steady_now()) {
+            Ok(()) if queue.never_fits(id) => batch::Outcome::NeverFits,
+            Ok(()) => batch::Outcome::Queued,
+            Err(Refusal::Unknown) => batch::Outcome::Unknown,
+            Err(Refusal::Full) => batch::Outcome::Full,
+            Err(Refusal::TooLarge) => batch::Outcome::TooLarge,
+        }
+    });
+    Ok(outcomes.map(|outcome| outcome as u8).collect())
+}
+
+fn unlisted() -> Problem {
+    Problem::new(StatusCode::UNAUTHORIZED, "this gateway's key is not listed")
 }
 
 /// The value of the header `name`, if it is there and well formed.

@@ -17,6 +17,7 @@ mod admission;
 mod backlogs;
 mod config;
 mod gateway;
+mod gathering;
 mod memory;
 pub mod notebook;
 pub mod offer;

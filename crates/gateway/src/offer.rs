@@ -3,6 +3,8 @@
 //! A builder's answer is never taken as a confirmation. It can only end a put early, with a 503
 //! that the client may answer by trying again.
 
+mod batches;
+
 use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,12 +20,13 @@ use larkspur_http::ration::{Claim, Ration};
 use larkspur_http::tls::SelfSigned;
 use larkspur_rollup::bundle::{Digest, Payload};
 pub use larkspur_text::root_cause;
-use larkspur_wire::{Keys, Network, PublicKey, SecretKey, SlotInfo, Timing};
+use larkspur_wire::{FIRST_VERSION, Keys, Network, PublicKey, SecretKey, SlotInfo, Timing};
 use parking_lot::Mutex;
 use reqwest::StatusCode;
 use tokio::sync::{Semaphore, SemaphorePermit, watch};
 use tokio::time::{Instant, timeout};
 
+use self::batches::{BATCHED_BYTES_MAX, Batches};
 use super::backlogs::Backlogs;
 
 /// Offers in progress to one builder. The rest wait, and then reuse their connections.
@@ -109,6 +112,7 @@ pub struct OfferPorts {
     narrow_until: NarrowUntil,
     latest: Mutex<Option<Link>>,
     outage: Mutex<Option<Outage>>,
+    batches: Batches,
 }
 
 /// The failures since a builder last answered.
@@ -230,6 +234,14 @@ impl Builders for OfferPorts {
         payload: &Payload,
         standing: Standing,
     ) -> Answer {
+        // A builder of the first version may close the connection on a batch, without an answer.
+        if info.validators.version() > FIRST_VERSION
+            && payload.bytes.len() <= BATCHED_BYTES_MAX
+            && let Some(answer) =
+                self.offer_in_batch(info, client, (payload.clone(), standing)).await
+        {
+            return answer;
+        }
         let builder = info.builder.address;
         let url = offer_url(builder, client, payload.id(), standing.is_urgent);
         let Link { http, in_progress, uplink, .. } = self.link_to(info.builder.key);
@@ -328,6 +340,7 @@ impl OfferPorts {
             narrow_until,
             latest,
             outage,
+            batches: Batches::default(),
         }
     }
 

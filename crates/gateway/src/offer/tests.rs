@@ -28,6 +28,43 @@ async fn an_offer_needs_a_gateway_that_the_builder_lists_and_the_builder_that_th
     assert_eq!((offer(2, 1).await, server.queued_bytes()), (Answer::Queued, 5));
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn short_offers_go_in_batches_and_keep_their_line() {
+    let (address, network) = (
+        TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap(),
+        Network::full_size([0; 32]),
+    );
+    let key = |seed| SecretKey::from_seed(&[seed; 32]).public();
+    let listed = Gateways::Only([key(2)].into());
+    let server = OfferServer::start(address, (network, None), &[1; 32], listed, 4096).unwrap();
+    let (builder, slot) =
+        (SlotBuilder { key: key(1), address, ..testing::BUILDER }, testing::slot(0, Time(0)));
+    let validators =
+        larkspur_wire::ValidatorSet::new(0, slot.validators.iter()).unwrap().with_version(2);
+    let info = SlotInfo { builder, validators: validators.into(), ..slot };
+    let namespace = "line".parse().unwrap();
+    let payload = |number: usize| Payload {
+        namespace: Some(namespace),
+        ..Payload::new(number.to_string().into())
+    };
+    let line = Vec::from_iter((0..5000).map(payload));
+    let offer_all = async |gateway: u8| {
+        let (ports, info, line) = (&OfferPorts::new(&[gateway; 32]), &info, &line);
+        let offer = async |at: usize| {
+            let after = line[..at].last().map(|earlier| earlier.digest);
+            let standing = Standing { after, ticket: Some(at as u64), ..Standing::default() };
+            ports.offer(info, 0, &line[at], standing).await
+        };
+        futures_util::future::join_all((0..line.len()).rev().map(offer)).await
+    };
+    for (gateway, expected) in [(3, Answer::Unsent), (2, Answer::Queued), (2, Answer::Queued)] {
+        assert!(offer_all(gateway).await.iter().all(|answer| *answer == expected));
+    }
+    let blob = server.next_blob(&info, Vec::new());
+    let listed = larkspur_rollup::bundle::Table::parse(&blob, blob.len()).digests_in(namespace);
+    assert!(listed.into_iter().eq(line.iter().map(|payload| payload.digest)));
+}
+
 #[tokio::test]
 async fn a_late_offer_is_not_taken_twice_nor_after_the_slot_that_follows_its_own() {
     let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
