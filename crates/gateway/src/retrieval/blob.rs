@@ -12,6 +12,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
+use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use larkspur_grid::Inclusion;
 use larkspur_rollup::bundle::{Digest, Payload};
@@ -22,7 +23,7 @@ use larkspur_wire::{Signature, Validator};
 use tokio::sync::{OnceCell, Semaphore};
 
 use super::archive::{ArchiveError, Receipt};
-use super::custodians::{ReadClass, Unread};
+use super::custodians::{Excerpt, ReadClass, Unread};
 use super::ledger::Ledger;
 use super::parts::{check_table, encode_table};
 use super::record::{Evidence, Listing, Record, is_valid_vote};
@@ -31,6 +32,8 @@ use super::record::{Evidence, Listing, Record, is_valid_vote};
 const AT_ONCE: usize = 8;
 /// To verify a vote takes about as long as to hash this many bytes.
 const VOTE_AS_BYTES: usize = 16 << 10;
+/// So many bytes are compared in the time that one is hashed.
+const COMPARED_PER_HASHED: usize = 32;
 
 /// Why part of a blob is not in the archive.
 #[derive(Debug, thiserror::Error)]
@@ -56,6 +59,8 @@ pub(super) struct Blob {
     is_record_kept: OnceCell<()>,
     evidence: Part<Evidence>,
     segments: Vec<Part<Bytes>>,
+    /// For each segment, whether its reader has found that it has a proof.
+    provable: Vec<AtomicBool>,
     /// Whether the columns with the table can be proven, and are archived if so.
     has_table: OnceCell<bool>,
     is_table_noted: OnceCell<()>,
@@ -81,7 +86,7 @@ impl Blob {
     pub fn new(ledger: Arc<Ledger>, record: Arc<Record>, class: ReadClass) -> Self {
         let listing = record.blob.as_ref().expect("the slot has a blob");
         let numbers = listing.segments_of(&(0..listing.layout.length()));
-        let segments = numbers.map(|_| Part::new()).collect();
+        let (segments, provable) = numbers.map(|_| (Part::new(), false.into())).unzip();
         let (recorded, evidence) = (OnceCell::new(), Part::new());
         Self {
             ledger,
@@ -90,6 +95,7 @@ impl Blob {
             recorded,
             evidence,
             segments,
+            provable,
             is_record_kept: OnceCell::new(),
             has_table: OnceCell::new(),
             is_table_noted: OnceCell::new(),
@@ -114,15 +120,20 @@ impl Blob {
             (self.evidence().await?.manifest.clone(), self.listing().segments_of(&bytes));
         let (table, expected) = (self.listing().table_columns(&bytes), payload.bytes.clone());
         // Each segment is checked where it lies, so that the payload is not in memory a third time.
-        let is_there = compute(parts.iter().map(|(_, part)| part.len()).sum(), move || {
-            expected.len() == bytes.len()
-                && parts.iter().all(|(start, around)| {
-                    let own = bytes.start.max(*start)..bytes.end.min(start + around.len());
-                    around[own.start - start..own.end - start]
-                        == expected[own.start - bytes.start..own.end - bytes.start]
-                        && Inclusion::prove(&manifest, own, around).is_ok()
-                })
-        });
+        let is_provable = self.is_provable(&bytes);
+        let proven_bytes = parts.iter().map(|(_, part)| part.len()).sum();
+        let is_there = compute(
+            if is_provable { bytes.len() / COMPARED_PER_HASHED } else { proven_bytes },
+            move || {
+                expected.len() == bytes.len()
+                    && parts.iter().all(|(start, around)| {
+                        let own = bytes.start.max(*start)..bytes.end.min(start + around.len());
+                        around[own.start - start..own.end - start]
+                            == expected[own.start - bytes.start..own.end - bytes.start]
+                            && (is_provable || Inclusion::prove(&manifest, own, around).is_ok())
+                    })
+            },
+        );
         if !is_there.await {
             return Ok(false);
         }
@@ -163,6 +174,12 @@ impl Blob {
         needed
             .flat_map(|bytes| self.listing().segments_of(&bytes))
             .all(|number| self.segments[number].content.initialized())
+    }
+
+    /// Whether `bytes` are known to have a proof. If not, only an attempt can tell.
+    fn is_provable(&self, bytes: &Range<usize>) -> bool {
+        let mut numbers = self.listing().segments_of(bytes);
+        numbers.all(|number| self.provable[number].load(Ordering::Relaxed))
     }
 
     /// Archives the `columns` with the table if they can be proven, and tells whether they can.
@@ -267,21 +284,34 @@ impl Blob {
         Ok(())
     }
 
-    /// Notes in the archive which of the blob's listings are false, unless that has been done.
-    pub async fn audit(&self) -> Result<()> {
+    /// Notes in the archive which of the blob's listings are false, unless that has been done. A put that
+    /// has one of these `receipts` has shown its own to be true.
+    pub async fn audit(&self, receipts: BTreeSet<Receipt>) -> Result<()> {
         let (archive, slot, listing) = (&self.ledger.archive, self.record.slot(), self.listing());
-        let entries: Vec<_> =
+        let mut entries: Vec<_> =
             listing.table.entries().filter(|(_, bytes)| !bytes.is_empty()).collect();
         if entries.is_empty() || self.if_sound(|| archive.audit(slot, listing)).await?.is_some() {
             return Ok(());
         }
         self.fetch(entries.iter().flat_map(|(_, bytes)| listing.segments_of(bytes)).collect())
             .await?;
-        let mut lies = Vec::new();
-        for (digest, bytes) in entries {
-            let found = self.digest_of(&bytes).await?;
-            lies.extend((found != digest).then_some(digest));
-        }
+        entries.retain(|(digest, _)| !receipts.contains(&Receipt::Payload(*digest)));
+        // Each group is hashed on a thread of its own, since one core hashes only 500 MB/s.
+        let group_length = entries.len().div_ceil(AT_ONCE).max(1);
+        let lies_in = async |group: &[(Digest, Range<usize>)]| {
+            let mut claims = Vec::new();
+            for (digest, bytes) in group {
+                claims.push((*digest, self.parts(bytes).await?));
+            }
+            let is_lie = |(digest, parts): &(Digest, Vec<(usize, Bytes)>)| {
+                Digest::of_parts(parts.iter().map(|(_, part)| &part[..])) != *digest
+            };
+            let find =
+                move || Vec::from_iter(claims.into_iter().filter(is_lie).map(|claim| claim.0));
+            Ok::<_, Unread>(compute(group.iter().map(|(_, bytes)| bytes.len()).sum(), find).await)
+        };
+        let groups = Vec::from_iter(entries.chunks(group_length).map(lies_in));
+        let lies = try_join_all(groups).await?.concat();
         Ok(archive.put_audit(slot, listing, &lies).await?)
     }
 
@@ -302,8 +332,8 @@ impl Blob {
             _ = self.segments[number].content.get_or_try_init(archived).await;
             self.segment(number).await.map(drop)
         };
-        // Reads share the link equally, so more at once would slow those that somebody waits for.
-        stream::iter(numbers).map(fetch).buffer_unordered(AT_ONCE / 2).try_collect().await
+        // So many are joined into one read. More would take memory, and gain nothing on their share of the link.
+        stream::iter(numbers).map(fetch).buffer_unordered(AT_ONCE).try_collect().await
     }
 
     /// Whether anything has had to be written to the archive, other than a table that was not yet owed.
@@ -451,9 +481,12 @@ impl Blob {
     async fn segment(&self, number: usize) -> Result<Bytes, Unread> {
         let read = || async {
             let bytes = self.listing().segment(number);
-            match self.ledger.read_blob(self.class, &self.record, bytes.clone()).await {
-                Ok((bytes, evidence)) => {
-                    _ = self.evidence.content.set(evidence);
+            match self.ledger.read_excerpt(self.class, &self.record, bytes.clone()).await {
+                Ok((Excerpt { signed, manifest, bytes, is_provable }, decision)) => {
+                    if !self.evidence.content.initialized() {
+                        _ = self.evidence.content.set(Evidence::new(&decision, signed, manifest));
+                    }
+                    self.provable[number].store(is_provable, Ordering::Relaxed);
                     Ok(bytes)
                 }
                 // A put is confirmed only from what the custodians have.

@@ -1,16 +1,19 @@
-//! Reading from custodians for real: each [`Reader`] gets a socket and a thread of its own.
+//! Reading from custodians for real. Each read that is running has a thread and a reader.
 //!
-//! A reader has a socket of its own, so nothing here touches the node's own socket or its queues.
+//! A reader that has been prompt waits for the next read of its blob, which then needs no socket,
+//! manifest, cookies or trials.
 
 mod background;
 mod cache;
+mod driver;
+mod joined;
 mod shares;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
-use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::net::SocketAddr;
 use std::ops::Range;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
@@ -18,19 +21,20 @@ use bytes::Bytes;
 use larkspur_chain_view::state::NodeState;
 use larkspur_grid::Manifest;
 use larkspur_http::Party;
-use larkspur_protocol::{
-    AddressBook, LinkRates, Machine, Output, Progress, Read, ReadError, Reader, ReaderSetup,
-    Retrieved, View,
-};
+use larkspur_protocol::{AddressBook, LinkRates, Read, ReadError, Retrieved};
 use larkspur_rollup::bundle::Table;
-use larkspur_runtime::{ReadingPort, Transport, Udp, Waker, system_time};
-use larkspur_wire::{Contact, Decision, Header, Network, SecretKey, Time};
+use larkspur_runtime::{ReadingPort, Udp, system_time};
+use larkspur_wire::{Contact, Decision, Header, HeaderId, Network};
+use parking_lot::Mutex;
 use tokio::sync::{Semaphore, oneshot};
 use tokio::time::{sleep, timeout};
 
 use self::background::is_quiet;
 pub use self::background::read_mbit_min;
 pub use self::cache::Cached;
+pub use self::driver::read_from_custodians;
+use self::driver::{Driver, bind_for};
+pub use self::joined::Joined;
 use self::shares::Link;
 use super::informants::Informants;
 
@@ -48,97 +52,8 @@ const PROMPT: Duration = Duration::from_secs(1);
 const RELIST_EVERY: Duration = Duration::from_secs(1);
 /// The first read of a table. It covers a hundred payloads.
 const FIRST_READ_BYTES: usize = 4096;
-/// Datagrams that a reader takes in before it looks at its timers.
-const TURN_DATAGRAMS_MAX: usize = 1024;
-
-/// Runs one read to its end on this thread, asking the custodians that are in `peers`.
-///
-/// The outer error is this machine's own, such as having no socket.
-pub fn read_from_custodians(
-    network: Network,
-    peers: Arc<AddressBook>,
-    bits_per_s: u64,
-    read: Read,
-    mut show: impl FnMut(Progress),
-) -> io::Result<Result<Retrieved, ReadError>> {
-    read_steered(network, bind_for(peers, false)?, bits_per_s, read, |reader, _, _| {
-        show(reader.progress());
-        Ok(())
-    })
-}
-
-/// The same, where `steer` is given the reader after each turn, with its time and its socket's address.
-/// An error from it ends the read.
-fn read_steered(
-    network: Network,
-    (mut udp, peers): (Udp, Arc<AddressBook>),
-    bits_per_s: u64,
-    read: Read,
-    mut steer: impl FnMut(&mut Reader, Time, SocketAddr) -> io::Result<()>,
-) -> io::Result<Result<Retrieved, ReadError>> {
-    let waker = Waker::new()?;
-    let address = udp.address()?;
-    let mut reader = new_reader(network, peers, bits_per_s, read);
-    // A reader has only timers, so it goes by a clock that never steps.
-    let (began_at, began) = (udp.now(), Instant::now());
-    let now = || began_at + began.elapsed();
-    loop {
-        turn(&mut reader, &mut udp, now)?;
-        steer(&mut reader, now(), address)?;
-        if let Some(outcome) = reader.take_outcome() {
-            return Ok(outcome);
-        }
-        udp.wait(&waker, reader.wake_at().map(|at| udp.now() + at.since(now())))?;
-    }
-}
-
-/// A socket that reaches as many of `peers` as this host can, and those peers. One that
-/// `needs_ipv6` for other lists has it if the host does.
-fn bind_for(peers: Arc<AddressBook>, needs_ipv6: bool) -> io::Result<(Udp, Arc<AddressBook>)> {
-    let ipv4 = || Udp::bind(SocketAddr::from((Ipv4Addr::UNSPECIFIED, 0)));
-    if !needs_ipv6 && peers.contacts().iter().all(|contact| contact.address.is_ipv4()) {
-        return Ok((ipv4()?, peers));
-    }
-    // A socket at `[::]` reaches both IP families. A host may have no IPv6 at all, though.
-    let error = match Udp::bind(SocketAddr::from((Ipv6Addr::UNSPECIFIED, 0))) {
-        Ok(udp) => return Ok((udp, peers)),
-        Err(error) => error,
-    };
-    let reachable: Vec<_> =
-        peers.contacts().iter().filter(|it| it.address.is_ipv4()).copied().collect();
-    if reachable.is_empty() {
-        Err(error)
-    } else {
-        Ok((ipv4()?, Arc::new(AddressBook::new(reachable))))
-    }
-}
-
-fn new_reader(network: Network, peers: Arc<AddressBook>, bits_per_s: u64, read: Read) -> Reader {
-    let setup = ReaderSetup {
-        network,
-        // A reader signs nothing. It needs keys only to verify the builder's signature.
-        keys: Arc::new(SecretKey::from_seed(&[0; 32])),
-        view: View::new(peers, |_| true),
-        link: LinkRates::new(bits_per_s, bits_per_s),
-        secret: rand::random(),
-    };
-    Reader::new(setup, read)
-}
-
-/// Gives the reader what has arrived, and sends all that it has to say.
-fn turn(reader: &mut Reader, udp: &mut Udp, now: impl Fn() -> Time) -> io::Result<()> {
-    for _ in 0..TURN_DATAGRAMS_MAX {
-        let Some(input) = udp.receive()? else { break };
-        reader.handle(now(), input);
-    }
-    while let Some(output) = reader.poll(now()) {
-        if let Output::Send { to, bytes, .. } = output {
-            udp.send(to, bytes);
-        }
-    }
-    udp.flush();
-    Ok(())
-}
+/// How long a reader waits for another read of its blob. Its custodians' cookies outlast that.
+const IDLE_MAX: Duration = Duration::from_secs(5);
 
 /// What a read is for. Each class has threads of its own, so that none can starve another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -176,6 +91,8 @@ pub struct Excerpt {
     pub manifest: Arc<Manifest>,
     /// The bytes that were asked for.
     pub bytes: Bytes,
+    /// Whether they are known to have a proof. If not, they may still have one.
+    pub is_provable: bool,
 }
 
 /// The network's custodians, as a gateway reaches them.
@@ -196,8 +113,9 @@ pub trait Custodians: Send + Sync {
         decision: &Decision,
         bytes: Range<usize>,
     ) -> Result<Excerpt, Unread> {
-        let Retrieved { signed, manifest, bytes, .. } = self.read(class, decision, bytes).await?;
-        Ok(Excerpt { signed, manifest, bytes: bytes.into() })
+        let Retrieved { signed, manifest, bytes, is_provable, .. } =
+            self.read(class, decision, bytes).await?;
+        Ok(Excerpt { signed, manifest, bytes: bytes.into(), is_provable })
     }
 
     /// Reads the start of that blob, with all of its table.
@@ -218,17 +136,13 @@ pub trait Custodians: Send + Sync {
 struct Setbacks(Mutex<BTreeMap<(u64, usize, usize), u32>>);
 
 impl Setbacks {
-    fn counts(&self) -> MutexGuard<'_, BTreeMap<(u64, usize, usize), u32>> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-
     fn patience(&self, first: Duration, slot: u64, bytes: &Range<usize>) -> Duration {
-        first * (1 << self.counts().get(&(slot, bytes.start, bytes.end)).unwrap_or(&0))
+        first * (1 << self.0.lock().get(&(slot, bytes.start, bytes.end)).unwrap_or(&0))
     }
 
     /// Notes how a read has ended. More time is of use only to one that had found the header.
     fn note<T>(&self, slot: u64, bytes: &Range<usize>, outcome: &Result<T, ReadError>) {
-        let (mut counts, key) = (self.counts(), (slot, bytes.start, bytes.end));
+        let (mut counts, key) = (self.0.lock(), (slot, bytes.start, bytes.end));
         let earlier = counts.remove(&key).unwrap_or(0);
         if matches!(outcome, Err(ReadError::TimedOut { .. })) {
             counts.insert(key, DOUBLINGS_MAX.min(earlier + 1));
@@ -236,6 +150,31 @@ impl Setbacks {
         if counts.len() > SETBACKS_MAX {
             counts.pop_first();
         }
+    }
+}
+
+/// The readers that wait for another read, oldest first, each with its blob and since when it has waited.
+#[derive(Default)]
+struct Idle(Mutex<VecDeque<(Option<HeaderId>, Instant, Driver)>>);
+
+impl Idle {
+    /// The latest reader of the blob with this `header`. Those that have waited too long are closed.
+    fn take(&self, header: Option<HeaderId>) -> Option<Driver> {
+        let mut idle = self.0.lock();
+        let stale = idle.partition_point(|(_, since, _)| since.elapsed() > IDLE_MAX);
+        let _closed = Vec::from_iter(idle.drain(..stale));
+        let latest = idle.iter().rposition(|(own, ..)| *own == header);
+        let driver = latest.and_then(|at| idle.remove(at));
+        drop(idle);
+        driver.map(|(.., driver)| driver)
+    }
+
+    fn keep(&self, header: Option<HeaderId>, driver: Driver) {
+        let mut idle = self.0.lock();
+        if idle.len() == READS_MAX {
+            idle.pop_front();
+        }
+        idle.push_back((header, Instant::now(), driver));
     }
 }
 
@@ -252,6 +191,7 @@ pub struct Peers {
     setbacks: Arc<Setbacks>,
     threads: [Arc<Semaphore>; 3],
     informants: Arc<Mutex<Informants>>,
+    idle: Arc<Idle>,
 }
 
 impl Peers {
@@ -267,6 +207,7 @@ impl Peers {
             setbacks: Arc::default(),
             threads,
             informants: Arc::default(),
+            idle: Arc::default(),
         }
     }
 
@@ -318,7 +259,7 @@ impl Custodians for Peers {
         let thread = self.threads(class).clone().acquire_owned().await;
         let (network, informants) = (self.network, self.informants.clone());
         let (list, peers) = self.state.read(|snapshot| {
-            let list = lock(&informants).best(snapshot.peer_lists.len());
+            let list = informants.lock().best(snapshot.peer_lists.len());
             (list, snapshot.peer_lists.get(list).unwrap_or(&snapshot.peers).clone())
         });
         let peers = match self.own.filter(|own| peers.get(own.validator).is_none()) {
@@ -326,7 +267,7 @@ impl Custodians for Peers {
             None => peers,
         };
         let (slot, link) = (read.slot.slot, self.link.clone());
-        let (state, port) = (self.state.clone(), self.port.clone());
+        let (state, port, idle) = (self.state.clone(), self.port.clone(), self.idle.clone());
         // The caller's shares end with this call, so the read must not outlive it.
         let (caller, _waiting) = oneshot::channel::<()>();
         let outcome = tokio::task::spawn_blocking(move || {
@@ -334,17 +275,24 @@ impl Custodians for Peers {
             let mut share = running.bits_per_s();
             let (began, patience, mut least) = (Instant::now(), read.patience, share);
             let mut relist_after = PROMPT;
-            let lists = state.read(|it| it.peer_lists.clone());
-            let needs_ipv6 =
-                lists.iter().flat_map(|it| it.contacts()).any(|it| it.address.is_ipv6());
             let on_link = |share: u64| {
                 Duration::from_secs_f64(8.0 * bytes.len() as f64 / share.max(1) as f64)
             };
-            let socket = match &port {
-                Some(port) => (Udp::on(port)?, peers),
-                None => bind_for(peers, needs_ipv6)?,
+            let mut driver = match (idle.take(header), &port) {
+                (Some(mut driver), _) => {
+                    driver.reader.read_on(read.bytes, patience);
+                    driver.reader.set_link(driver.now(), LinkRates::new(share, share));
+                    driver
+                }
+                (None, Some(port)) => Driver::new(network, (Udp::on(port)?, peers), share, read)?,
+                (None, None) => {
+                    let lists = state.read(|snapshot| snapshot.peer_lists.clone());
+                    let mut contacts = lists.iter().flat_map(|list| list.contacts());
+                    let needs_ipv6 = contacts.any(|contact| contact.address.is_ipv6());
+                    Driver::new(network, bind_for(peers, needs_ipv6)?, share, read)?
+                }
             };
-            let outcome = read_steered(network, socket, share, read, |reader, now, socket| {
+            let outcome = driver.run(|reader, now, socket| {
                 if caller.is_closed() {
                     return Err(io::ErrorKind::Interrupted.into());
                 }
@@ -377,7 +325,14 @@ impl Custodians for Peers {
             };
             // A read that was given up early says nothing for its list.
             if outcome.is_ok() || !delay.is_zero() {
-                lock(&informants).note(list, delay);
+                informants.lock().note(list, delay);
+            }
+            if port.is_none()
+                && matches!(outcome, Ok(Ok(_)))
+                && delay.is_zero()
+                && driver.reader.rest()
+            {
+                idle.keep(header, driver);
             }
             drop((running, thread));
             let outcome = outcome?;
@@ -397,14 +352,8 @@ impl Custodians for Peers {
     }
 }
 
-fn lock(informants: &Mutex<Informants>) -> MutexGuard<'_, Informants> {
-    informants.lock().unwrap_or_else(PoisonError::into_inner)
-}
-
 #[cfg(test)]
 mod tests {
-    use std::net::UdpSocket;
-
     use larkspur_chain_view::testing;
     use larkspur_grid::Side;
     use larkspur_wire::{BAND_CUSTODIANS, Contact};
@@ -433,24 +382,6 @@ mod tests {
         assert_eq!(setbacks.patience(SLOT, 8, &bytes), SLOT);
         setbacks.note(7, &bytes, &Ok(()));
         assert_eq!(setbacks.patience(SLOT, 7, &bytes), SLOT);
-    }
-
-    /// The socket batches what it sends. Here nothing follows the turn, so a request that was left
-    /// in the batch never arrives. The timeout only keeps the test from hanging.
-    #[test]
-    fn requests_leave_in_the_turn_that_made_them() {
-        let custodian = UdpSocket::bind("127.0.0.1:0").unwrap();
-        custodian.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
-        let (validator, address) = (testing::BUILDER.validator, custodian.local_addr().unwrap());
-        let peers = Arc::new(AddressBook::new(vec![Contact { validator, address }]));
-        let slot = Arc::new(testing::slot(0, Time(0)));
-        let read = Read { slot, header: None, bytes: 0..1, patience: Duration::from_secs(3600) };
-        let mut udp = Udp::bind(([127, 0, 0, 1], 0).into()).unwrap();
-
-        turn(&mut new_reader(NETWORK, peers, 100_000_000, read), &mut udp, system_time).unwrap();
-
-        let (_, from) = custodian.recv_from(&mut [0; 2048]).expect("the request was sent");
-        assert_eq!(from, udp.address().unwrap());
     }
 
     /// Nothing answers here, so the read would last for all its patience.

@@ -36,7 +36,7 @@ pub use self::backfill::OLD_DECISIONS_MAX;
 pub use self::identity::{IdentityError, adopt};
 use super::archive::{Archive, ArchiveError, blocks_around};
 use super::catalogue::Catalogue;
-use super::custodians::{Custodians, ReadClass, Unread};
+use super::custodians::{Custodians, Excerpt, ReadClass, Unread};
 pub use super::pace::Boot;
 use super::pace::Pace;
 use super::record::{Evidence, Listing, Record, is_valid_vote};
@@ -435,10 +435,20 @@ impl Ledger {
         record: &Record,
         bytes: Range<usize>,
     ) -> Result<(Bytes, Evidence), Unread> {
+        let (excerpt, decision) = self.read_excerpt(class, record, bytes).await?;
+        Ok((excerpt.bytes, Evidence::new(&decision, excerpt.signed, excerpt.manifest)))
+    }
+
+    /// The same as the custodians give it, with the decision by which it was read.
+    pub(super) async fn read_excerpt(
+        &self,
+        class: ReadClass,
+        record: &Record,
+        bytes: Range<usize>,
+    ) -> Result<(Excerpt, Arc<Decision>), Unread> {
         let decision = self.decision(record.slot()).filter(|decision| record.is_of(decision));
         let decision = decision.ok_or(Unread::NoDecision)?;
-        let excerpt = self.custodians.excerpt(class, &decision, bytes).await?;
-        Ok((excerpt.bytes, Evidence::new(&decision, excerpt.signed, excerpt.manifest)))
+        Ok((self.custodians.excerpt(class, &decision, bytes).await?, decision))
     }
 }
 

@@ -98,6 +98,11 @@ impl Receipts {
         receipts
     }
 
+    /// Those receipts of a `slot` of the last hour that are in memory.
+    pub fn recent(&self, slot: u64) -> BTreeSet<Receipt> {
+        self.memory.lock().recent.get(&slot).cloned().unwrap_or_default()
+    }
+
     /// Notes `receipts` for a `slot` of the last hour.
     pub fn add(&self, slot: u64, receipts: impl IntoIterator<Item = Receipt>) -> Note {
         let recent = &mut self.memory.lock().recent;

@@ -206,9 +206,11 @@ impl Chain {
                 *manifest.commitment(),
             );
             let (header, blob_length) = (signed.id(&context), bytes.len());
-            truth
-                .custody
-                .insert(info.slot, Retrieved { header, signed, manifest, blob_length, bytes });
+            let is_provable = !truth.spoils_blobs && info.slot.is_multiple_of(2);
+            truth.custody.insert(
+                info.slot,
+                Retrieved { header, signed, manifest, blob_length, bytes, is_provable },
+            );
             Certificate { header, votes: Vec::new() }
         });
         let previous = truth.decisions.last().map(|(last, _)| last.info.slot);

@@ -28,7 +28,7 @@ use tokio::time::{Instant, interval, sleep, timeout};
 use super::chain::NETWORK;
 use crate::read_from_custodians;
 use crate::retrieval::archive::Archive;
-use crate::retrieval::custodians::{Custodians, Peers, ReadClass};
+use crate::retrieval::custodians::{Custodians, Joined, Peers, ReadClass};
 use crate::retrieval::index::VOLUME_SLOTS;
 use crate::retrieval::ledger::Ledger;
 
@@ -236,4 +236,24 @@ async fn a_list_of_ipv4_addresses_does_not_keep_a_read_from_custodians_on_ipv6()
     state.update(|it| (it.peers, it.peer_lists) = (wrong, lists));
     let readers = Peers::new(network, state, BITS_PER_S);
     assert!(readers.read(GET, &decision, SOUND).await.is_ok());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn reads_in_turn_and_joined_reads_get_their_own_bytes_and_no_spoilt_column_is_provable() {
+    let ((network, decision, blob, bytes), (sockets, peers)) = (publish(), bind_all().await);
+    let _custodians = JoinSet::from_iter(sockets.into_iter().map(|it| serve(it, blob.clone())));
+    let state = NodeState::default();
+    state.set_peers(peers);
+    let readers = Joined::new(Peers::new(network, state, BITS_PER_S));
+    let read = async |place: Range<usize>| {
+        let excerpt = readers.excerpt(ReadClass::Put, &decision, place.clone()).await.unwrap();
+        assert!(excerpt.bytes == bytes[place.start..place.end.min(bytes.len())]);
+        excerpt.is_provable
+    };
+    for place in [SOUND, SOUND, 500_000..900_000, 2_000_000..3_000_000] {
+        assert!(read(place).await);
+    }
+    let together = [300_000..400_000, SOUND, 150_000..300_000, 600_000..600_001].map(read);
+    assert_eq!(join_all(together).await, [true; 4]);
+    assert!(!read(0..200_000).await && read(SOUND).await);
 }

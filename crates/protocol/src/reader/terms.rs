@@ -50,6 +50,9 @@ pub struct Retrieved {
     pub blob_length: usize,
     /// The bytes that were asked for.
     pub bytes: Vec<u8>,
+    /// Whether their own columns have passed, and are zero after the blob's end, so that they have an inclusion proof.
+    /// Bytes that were rebuilt from other columns may have one too.
+    pub is_provable: bool,
 }
 
 /// How far a read has come. Both numbers are zero until the manifest is known.

@@ -20,8 +20,8 @@ use crate::retrieval::shared_work::SharedWork;
 
 /// How many full blobs are kept, and for how many slots.
 const BLOBS_KEPT: u32 = 2;
-/// The most reads that are kept, however short. Each holds a manifest, and a search goes through them all.
-const READS_KEPT: usize = 256;
+/// The most reads that are kept, however short: those of two of the longest blobs. A search goes through them all.
+const READS_KEPT: usize = 1024;
 
 /// Custodians that are not asked again for what they have just given.
 pub struct Cached<C> {
@@ -71,13 +71,14 @@ impl<C: Custodians> Cached<C> {
             next = end;
         }
         drop(reads);
-        let Excerpt { signed, manifest, bytes: first } = pieces.first()?.0.excerpt.clone();
+        let first = pieces.first()?.0.excerpt.clone();
         // A slice would keep all of a read in memory, so only a whole one is shared.
         if pieces[0].0.place == *bytes {
-            return Some(Excerpt { signed, manifest, bytes: first });
+            return Some(first);
         }
         let cut = pieces.iter().map(|(kept, within)| &kept.excerpt.bytes[within.clone()]);
-        Some(Excerpt { signed, manifest, bytes: Vec::from_iter(cut).concat().into() })
+        let is_provable = pieces.iter().all(|(kept, _)| kept.excerpt.is_provable);
+        Some(Excerpt { bytes: Vec::from_iter(cut).concat().into(), is_provable, ..first })
     }
 
     fn keep(&self, header: HeaderId, start: usize, excerpt: &Excerpt) {
@@ -105,9 +106,10 @@ impl<C: Custodians> Custodians for Cached<C> {
         bytes: Range<usize>,
     ) -> Result<Retrieved, Unread> {
         let header = decision.header().expect("only accepted blobs are read");
-        let Excerpt { signed, manifest, bytes } = self.excerpt(class, decision, bytes).await?;
+        let Excerpt { signed, manifest, bytes, is_provable } =
+            self.excerpt(class, decision, bytes).await?;
         let blob_length = manifest.layout().length();
-        Ok(Retrieved { header, signed, manifest, blob_length, bytes: bytes.into() })
+        Ok(Retrieved { header, signed, manifest, blob_length, bytes: bytes.into(), is_provable })
     }
 
     async fn excerpt(

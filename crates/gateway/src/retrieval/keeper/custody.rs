@@ -136,7 +136,7 @@ impl Keeper {
         let record = record.filter(|it| it.blob.as_ref().is_some_and(|blob| blob.header == header));
         let blob = self.open(&record?, ReadClass::Background);
         if !self.wanted.receipts.contains(&Receipt::All) {
-            blob.audit().await.ok()?;
+            blob.audit(self.receipts.recent(slot)).await.ok()?;
         } else if self.is_uncopied(slot).await
             || self.notes().troubles.get(&slot) == Some(&Trouble::Uncopied)
         {
@@ -198,7 +198,9 @@ impl Keeper {
 
     async fn audit(&self, record: Arc<Record>) -> Result<(), CopyError> {
         let blob = self.open(&record, ReadClass::Background);
-        let audit = OptionFuture::from(self.wanted.needs_audits().then(|| blob.audit()));
+        let audit = OptionFuture::from(
+            self.wanted.needs_audits().then(|| blob.audit(self.receipts.recent(record.slot()))),
+        );
         let (audited, kept) = tokio::join!(audit, blob.keep_facts());
         audited.unwrap_or(Ok(())).and(kept)
     }

@@ -96,7 +96,11 @@ impl Keeper {
                 self.open(record, ReadClass::Background).keep_facts().await?
             }
             Fact::Table => self.ledger.remake_table(record).await?,
-            Fact::Audit => self.open(record, ReadClass::Background).audit().await?,
+            Fact::Audit => {
+                self.open(record, ReadClass::Background)
+                    .audit(self.receipts.recent(record.slot()))
+                    .await?
+            }
         }
         Ok(())
     }
