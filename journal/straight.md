@@ -37,6 +37,8 @@ Members' p99, in ms. Steps in one row were not measured apart.
 | A supply is told only below 76% | | 725 | 26%, 33% | `mixed-500` with the poorest silent: nobody on time, lanes at 3,334. |
 | Hasty turns; no stream while lanes come; a wait of 400 ms; dead lanes asked last | 888 | | | The same: 3,466, lanes at 2,977. |
 
+On further seeds, the last row had `hundred` at 851, `mixed-500` at 3,093, and that with the poorest silent at 3,005.
+
 Real processes on a very busy host, 8 MiB, links declared as 10 Gbit/s, three slots, once each. The other changes since 4bc85499 are in these too.
 
 | Validators | The builder sends, in blobs | Sockets drop | Verdicts' p99, ms |
@@ -47,7 +49,8 @@ Real processes on a very busy host, 8 MiB, links declared as 10 Gbit/s, three sl
 ## What failed
 
 - **The first boundary was wrong.** It sent straight with one strand for every other distributor. In `bft-1000` a strand takes 1.5 s on its
-  uplink after the builder has sent it, and the p99 was 2,447 against 2,022 before shares. The boundary is now two strands each.
+  uplink after the builder has sent it, and the p99 was 2,447 against 2,022 before shares. The boundary is now two strands each, and it takes 2,038.
+- **An uplink is not half of the chain's downlink.** By that guess the same strand counted as quick, since homes have 250 and 25 Mbit/s.
 - **Spare strands ended with the next slot's start.** They are the only way in which a custodian makes up for an overflow, so they now go on behind that slot.
 - **An overflow lowered the pace at every look,** before the last change could show.
 - **Faster turns for those who report,** and not for the silent, would save the builder's link. Colluders who drown half of the reports would gain by it, so it was not built.

@@ -15,7 +15,7 @@ use larkspur_wire::{
 };
 
 use crate::tuning::straight::{
-    LONE_STRAND_SHARE, PIECE_LINK_BITS, STRANDS_EACH_MIN, VALIDATORS_MAX,
+    HOME_UP_BITS_PER_S, LONE_STRAND_SHARE, PIECE_LINK_BITS, STRANDS_EACH_MIN, VALIDATORS_MAX,
 };
 
 /// What a validator set does with its blobs, if it sends any of them straight.
@@ -42,9 +42,7 @@ impl Route {
         let bands = |index| duties.as_ref().map_or(1, |duties| usize::from(duties.bands_at(index)));
         let strand_pieces = band_lanes * (0..validators.len()).map(bands).sum::<usize>();
         let honest = seeding::honest_share(network);
-        // The chain names only a downlink, and a home's uplink is about half of that.
-        let up_bits_per_s = 0.5e6 * f64::from(network.member_down_mbit);
-        let strand_s = (strand_pieces as u64 * PIECE_LINK_BITS) as f64 / up_bits_per_s;
+        let strand_s = (strand_pieces as u64 * PIECE_LINK_BITS) as f64 / HOME_UP_BITS_PER_S;
         let is_quick = strand_s <= LONE_STRAND_SHARE * network.timing.deadline().as_secs_f64();
         let strands_min = if is_quick {
             0

@@ -13,6 +13,8 @@ pub const STRANDS_EACH_MIN: f64 = 2.0;
 /// The share of the time until the deadline that one strand may take on the slowest uplink, if a blob has
 /// fewer than that. It is about what the further hop of a relay takes.
 pub const LONE_STRAND_SHARE: f64 = 0.15;
+/// That uplink. The chain names only a downlink, which at home may be ten times as fast.
+pub const HOME_UP_BITS_PER_S: f64 = 25e6;
 /// About what a piece takes on the link when it goes straight.
 pub const PIECE_LINK_BITS: u64 = 8 * 1220;
 
