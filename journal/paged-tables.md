@@ -36,3 +36,4 @@ A builder uses the plain form up to 2,048 entries, so such blobs and their proof
 at 12 s a slot (derived). Keeping them on disk would put a read before every put's search for a repeat.
 
 A validator with `gateway.enabled` kept glibc's arena for each thread, and trimmed every 25 slots. It now has a plain gateway's four arenas, and both trim after each decision.
+Under 150 puts of 100 bytes a second, for twelve slots, it peaked at 595 MB (real, one run). 4bc85499 had reached 1,189 to 1,695 MB on that load, in another harness.
