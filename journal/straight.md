@@ -51,6 +51,7 @@ Real processes on a very busy host, 8 MiB, links declared as 10 Gbit/s, three sl
 - **The first boundary was wrong.** It sent straight with one strand for every other distributor. In `bft-1000` a strand takes 1.5 s on its
   uplink after the builder has sent it, and the p99 was 2,447 against 2,022 before shares. The boundary is now two strands each, and it takes 2,038.
 - **An uplink is not half of the chain's downlink.** By that guess the same strand counted as quick, since homes have 250 and 25 Mbit/s.
+- **Equals with one lane each went straight on a small grid.** Their `Need`s were most of a slot's datagrams, and `overlap` at grid 64 took 3,970 against 2,828 (scaled down). They relay.
 - **Spare strands ended with the next slot's start.** They are the only way in which a custodian makes up for an overflow, so they now go on behind that slot.
 - **An overflow lowered the pace at every look,** before the last change could show.
 - **Faster turns for those who report,** and not for the silent, would save the builder's link. Colluders who drown half of the reports would gain by it, so it was not built.

@@ -39,6 +39,10 @@ impl Route {
         let lanes = usize::from(column_bands(network.side, u32::MAX, 1));
         let band_lanes = lanes / usize::from(network.bands(validators)).max(2);
         let duties = validators.duties(network);
+        // Equals who are enough to keep one lane each would each tell a thousand distributors what they need.
+        if duties.is_none() && usize::from(network.bands(validators)) == lanes {
+            return None;
+        }
         let bands = |index| duties.as_ref().map_or(1, |duties| usize::from(duties.bands_at(index)));
         let strand_pieces = band_lanes * (0..validators.len()).map(bands).sum::<usize>();
         let honest = seeding::honest_share(network);
