@@ -821,5 +821,51 @@ Nobody else has checked these.
 
 | Test | What was wrong | Its successor | Checked by |
 |---|---|---|---|
-| `restart_within_a_slot` | It needed one restarted node to get the announcement before its peers' hellos. A node takes over its saved view, so in two runs of two none did. | Stricter: the peers answer only after the announcement, and every restarted node must blame its view. | nobody yet |
-| `tests/nitro`, "that key is revoked" | A revocation closes the key's connections. The test parsed the error of such a call as JSON. | As strict: it waits for a 401, and then checks the body. | nobody yet |
+| `restart_within_a_slot` | It needed one restarted node to get the announcement before its peers' hellos. A node takes over its saved view, so in two runs of two none did. | Stricter: the peers answer only after the announcement, and every restarted node must blame its view. | the check below |
+| `tests/nitro`, "that key is revoked" | A revocation closes the key's connections. The test parsed the error of such a call as JSON. | As strict: it waits for a 401, and then checks the body. | the check below |
+
+## Since 4bc85499: version 2, tall grids and overlapping slots
+
+An independent check read every test, scenario and vector that changed after b67eb692. Its verdicts are model-labelled, and it ran none of them.
+No seed changed. Tests that only follow a renamed type or a new argument are left out.
+
+### Weaker without need
+
+| Test | What changed | What would restore it |
+|---|---|---|
+| `crowded-repair` | It failed its audit under version 2, and now names version 1. That is its old workload, but no test or bug has the failure. | A copy with version 2, marked if it still fails. |
+| The other scenarios with `colluders_max` at most 0.35, and the cases on real processes | The default became version 2, so they play other duties and another route with no change to their files. Version 1 is what a running chain has, and against a third only the `crowded` scenarios still play it. | Copies of a few that name version 1, and a case that switches. |
+| `segments_are_whole_columns_and_give_back_any_bytes` | The blob is twice as long, and the range is not. It never reads the second half or the last segment, and no length is odd. | One `length` for both. |
+| `frames_out_of_order` (marked) | It demands no 200 for 600 s, not for three tries. That is a stricter demand, but [the avoidable part](bugs/gateway-62.md#an-independent-check-of-the-second-proof) has lost its test. | The old form, as a second marked case. |
+
+### Looser, because the design changed
+
+| Test | Verdict |
+|---|---|
+| `op_batcher` | Its gateway now has `concurrent_frames = true`, since the default refuses that workload. The checks are the same, and `concurrent_batcher` has the default. |
+| `a_backup_from_before_the_hour_publishes_nothing_again` | It was marked, and passes with a lower demand: `unknown` until there is a source, not `published`. One copy is still demanded, now over two starts. |
+| `an_announcement_counts_until_it_is_refuted` | An early announcement used to lapse within an hour. At a gateway that cannot put it now never does. |
+| `a_host_that_is_far_ahead_...` | The 503 is demanded only where no builder is reached. `one_host_that_is_far_ahead_stops_no_404` has the rest, and is unmarked. |
+| The stories of readiness and settling, the judge of `store/histories`, `custody/stage.rs` | The same times, on `searching`, which is the old count. `unsure` need no longer reach 0 while a validator is away, and `stage.rs` does not look at it. The judge has lost an excuse. |
+| `restored_folders_are_unsure_while_the_last_keeper_is_away` | Unmarked and unchanged. It passes because `unsure` stays up. The manual now waits for `searching_slots`, so what saves that blob is its step of keeping the old folder. |
+| `timing.rs`, `every_mistake_is_refused_with_its_key` | They follow the wider range, and test its new edges. |
+| `proof.json`, "a header for one byte too many", and the grid's two tests of a long blob | The limit is now the tallest grid. `properties/tall.rs` has a slot's capacity. |
+| `line_body.rs` | One assertion about a cache is reversed. Those about bytes and paths are the same. |
+| `staked-few-honest` | Unmarked, with the same file. The simulator now gives a fast node sending threads, so it passes on a kinder model. No real run confirms that. |
+
+### As strict, or stricter
+
+| Test | Verdict |
+|---|---|
+| `restart_within_a_slot` | Stricter. Its timing changed, but the old test needed a race to go one way. Every restarted node with a verdict must now abstain, and the first half still plays the free race. |
+| `tests/nitro` | As strict. The status and the body are both checked, for the same key. |
+| `crowded-third`, `crowded-repair-early`, `attack-stall` | They name version 1, so each has its old workload, seed and expectation. |
+| `--grid` with `lanes_max = 1` | A scaled run keeps the one lane that it had. |
+| `narrow_paths` | Stricter for version 2. Version 1's sizes are left to a unit test. |
+| `the_limits_of_a_count_by_stake_are_pinned` | Four limits fell by at most 4e-5. Chernoff's bound holds at every tilt, so a finer search is as sound. |
+| `a_put_of_the_same_bytes_at_another_gateway_passes_nothing`, two tests of open-5, the test of custody-101 | Unmarked, with the same demands. The first gives its second gateway a key of its own, as a real one has. |
+| `rich_validators_fetch_...`, `slots_in_which_the_chain_accepted_no_blob_...`, `new_disks_are_unsure_...`, `a_node_that_is_cut_off_...` | The old bounds on the old count, and new ones on the new. |
+| The grid's properties, the hostile runs, the fuzz targets, `markers_overflow_...` | Wider: tall grids are added, and the old seeds stay. |
+| The lab's checks | `span()` is the slot unless slots overlap. Audits cover the whole height. |
+| `unknown_version` and its two kin, `tests/real-chain` | The unknown version is one that is still unknown, and the served set has one more field. |
+| The other vectors | No case is gone, and no old field of an output has changed. |

@@ -33,4 +33,15 @@ That looks the same as a thread that has stalled for so long. The unit tests `fa
 ## An independent check of the first proof
 
 This judgement is model-labelled, and was made by reading. The first proof claimed that no gateway could order a concurrent batcher. The check found that it stood only for a gateway that sees nothing but the Alt-DA calls,
-because L1 shows what a batcher has posted. `gateway.op_stack` grew from its design. The proof above has not been checked yet.
+because L1 shows what a batcher has posted. `gateway.op_stack` grew from its design.
+
+## An independent check of the second proof
+
+This judgement is model-labelled, and was made by reading.
+
+**It stands for a frame that is delayed for 600 s or more, and for a stalled thread.** It assumes a gateway with no view of L1, and that history S must work with no setting. The marked case lies inside it.
+
+**Shorter delays stay a bug.** S only makes the gateway confirm *by* 600 s. It could hold a frame whose predecessor is in no blob for nearly that long, and would then order every frame that is a few slots late, or that went to another gateway.
+That would slow S once, and cost a batcher that follows the guide nothing. Today it confirms at once. The case had this history, with three tries, before it was widened to 600 s, and no test has it now.
+
+A gateway with a view of L1 need not stall S, since it could see the first frame there. What stalls is a gateway that demands a view and is given none.

@@ -37,3 +37,16 @@ This judgement is model-labelled, and was made by reading, before there were cha
 
 **It stands for a 404 that does not wait for the chain to include something new.** That builders take no put from a follower is a choice of this design, since they could take one hash from anybody.
 The test that was marked then lay outside, and now passes. [security-16](security-16.md) is the other side of the same limit.
+
+## A second independent check
+
+This judgement is model-labelled, and was made by reading.
+
+**The proof does not hold for every design.** Run B has every host that the gateway hears `d` late, while the chain accepts a blob on time. Validators vote for that blob, so they are not late.
+Take a gateway that gives a 404 only on signed answers to a fresh token, from more validators than may collude or be down. It gives one in run A. In run B its question leaves after the put was confirmed, so an honest answer names that slot, and no delay can make an answer older than its question.
+It needs no put. The gateway has nearly this survey, and uses it only if no named host reports.
+
+**It stands for a gateway that hears only some named hosts,** and the marked test lies inside that, since its world has no validators to ask. But a real gateway reads its blobs from them.
+So the wrong 404 stays a bug, for gateways that can put and for those that cannot. The same survey could outvote a reporter that is far ahead.
+
+The price of that design is a round to most of the set for each batch of 404s, and no 404 while too many are silent.

@@ -36,4 +36,17 @@ G could publish X a second time after A, and report that copy. Followers of the 
 
 This judgement is model-labelled, and was made by reading, before offers yielded.
 
-**Case 1 stands.** The test that was marked then lay outside it, since both of its gateways reached the builder. That test now passes. Case 2 has not been checked.
+**Case 1 stands.** The test that was marked then lay outside it, since both of its gateways reached the builder. That test now passes.
+
+## A second independent check
+
+This judgement is model-labelled, and was made by reading.
+
+**Both cases stand if both puts name the same namespace.** H's copy is then in the listing, ahead of A.
+
+**Without a namespace they need one more assumption:** that a put of bytes which a recent blob has gets that blob's commitment. The manual promises that, but it is a choice. No follower sees H's copy as part of G's line, so G could publish its own after A and report that one.
+Each put would be published once, and the line's commitments would be in order. G already does so for a put into a namespace that H did not name.
+
+Both marked tests put without a namespace. They demand that H's put wait, which the proof rules out, but the harm in their history is avoidable. With one namespace for both puts they would lie wholly inside.
+
+The three cases under "What the proof does not cover" stay bugs, and none has a marked test.

@@ -34,4 +34,18 @@ So this is a limit only of the three together. To give up 1 makes the queue `unk
 **The statuses in run B.** The put is `queued` while it is offered, and then `published` with the second copy's commitment. Each is true of that copy, and the first commitment still names its blob. But a client that saw the first `published` sees it change.
 
 `snapshots_from_before_the_hour_publish_nothing_again` is marked. Its folders keep no file times, as a snapshot of a volume shows none. A copy of both folders file by file, from one moment, does change those, and is not noticed either: [that guess was removed](../restores-without-guesses.md).
-The proof has not been checked independently.
+
+## An independent check
+
+This judgement is model-labelled, and was made by reading.
+
+**The proof stands on its three assumptions.** The third costs less to give up than it says. One counter for each gateway would do, kept by the chain or by any store that is not rolled back, and no table need be kept for good.
+
+**The marked test lies outside it, in two ways.**
+
+- The gateway starts again on the same boot. A note in the system's memory, like a validator's seal, would tell the runs apart.
+- The blob has only the gateway's own three payloads. It could pack those, commit to them, and find that header among the decisions, as `listing_if_empty` does for an empty blob.
+
+Another boot, and a stranger's payload in that blob, would bring it inside.
+
+A restore with no reboot, and one file by file, stay bugs, since something could tell each from an outage.
