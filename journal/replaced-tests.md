@@ -834,7 +834,7 @@ No seed changed. Tests that only follow a renamed type or a new argument are lef
 | Test | What changed | What would restore it |
 |---|---|---|
 | `crowded-repair` | It failed its audit under version 2, and now names version 1. That is its old workload, but no test or bug has the failure. | A copy with version 2, marked if it still fails. |
-| The other scenarios with `colluders_max` at most 0.35, and the cases on real processes | The default became version 2, so they play other duties and another route with no change to their files. Version 1 is what a running chain has, and against a third only the `crowded` scenarios still play it. | Copies of a few that name version 1, and a case that switches. |
+| The other scenarios with `colluders_max` at most 0.35, and the cases on real processes | The default became version 2, so they play other duties and another route with no change to their files. Version 1 is what a running chain has, and against a third only the three `crowded` files and some runs of the swarm still play it. | Copies of a few that name version 1, and a case that switches. |
 | `segments_are_whole_columns_and_give_back_any_bytes` | The blob is twice as long, and the range is not. It never reads the second half or the last segment, and no length is odd. | One `length` for both. |
 | `frames_out_of_order` (marked) | It demands no 200 for 600 s, not for three tries. That is a stricter demand, but [the avoidable part](bugs/gateway-62.md#an-independent-check-of-the-second-proof) has lost its test. | The old form, as a second marked case. |
 
@@ -851,7 +851,7 @@ No seed changed. Tests that only follow a renamed type or a new argument are lef
 | `timing.rs`, `every_mistake_is_refused_with_its_key` | They follow the wider range, and test its new edges. |
 | `proof.json`, "a header for one byte too many", and the grid's two tests of a long blob | The limit is now the tallest grid. `properties/tall.rs` has a slot's capacity. |
 | `line_body.rs` | One assertion about a cache is reversed. Those about bytes and paths are the same. |
-| `staked-few-honest` | Unmarked, with the same file. The simulator now gives a fast node sending threads, so it passes on a kinder model. No real run confirms that. |
+| `staked-few-honest` | Unmarked, with the same file. The simulator now gives a fast node the sending threads that a real one has gained. No real run confirms the gain. |
 
 ### As strict, or stricter
 
@@ -868,4 +868,4 @@ No seed changed. Tests that only follow a renamed type or a new argument are lef
 | The grid's properties, the hostile runs, the fuzz targets, `markers_overflow_...` | Wider: tall grids are added, and the old seeds stay. |
 | The lab's checks | `span()` is the slot unless slots overlap. Audits cover the whole height. |
 | `unknown_version` and its two kin, `tests/real-chain` | The unknown version is one that is still unknown, and the served set has one more field. |
-| The other vectors | No case is gone, and no old field of an output has changed. |
+| The other vectors | No case is gone, and no old field of an output has changed. In `page.json`, two flipped bytes are refused for another reason. |
