@@ -826,7 +826,7 @@ Nobody else has checked these.
 
 ## Since 4bc85499: version 2, tall grids and overlapping slots
 
-An independent check read every test, scenario and vector that changed after b67eb692. Its verdicts are model-labelled, and it ran none of them.
+An independent check read every test, scenario and vector that changed from b67eb692 to 14ef45ed. Its verdicts are model-labelled, and it ran none of them.
 No seed changed. Tests that only follow a renamed type or a new argument are left out.
 
 ### Weaker without need
@@ -837,6 +837,7 @@ No seed changed. Tests that only follow a renamed type or a new argument are lef
 | The other scenarios with `colluders_max` at most 0.35, and the cases on real processes | The default became version 2, so they play other duties and another route with no change to their files. Version 1 is what a running chain has, and against a third only the three `crowded` files and some runs of the swarm still play it. | Copies of a few that name version 1, and a case that switches. |
 | `segments_are_whole_columns_and_give_back_any_bytes` | The blob is twice as long, and the range is not. It never reads the second half or the last segment, and no length is odd. | One `length` for both. |
 | `frames_out_of_order` (marked) | It demands no 200 for 600 s, not for three tries. That is a stricter demand, but [the avoidable part](bugs/gateway-62.md#an-independent-check-of-the-second-proof) has lost its test. | The old form, as a second marked case. |
+| `ratio-fallback` | Unmarked, with the same seed and demand. It passes by the later give-up, so what remains of open-19 has no test. | A marked copy whose members' syncs take over 50 ms. |
 
 ### Looser, because the design changed
 
@@ -866,6 +867,8 @@ No seed changed. Tests that only follow a renamed type or a new argument are lef
 | `a_put_of_the_same_bytes_at_another_gateway_passes_nothing`, two tests of open-5, the test of custody-101 | Unmarked, with the same demands. The first gives its second gateway a key of its own, as a real one has. |
 | `rich_validators_fetch_...`, `slots_in_which_the_chain_accepted_no_blob_...`, `new_disks_are_unsure_...`, `a_node_that_is_cut_off_...` | The old bounds on the old count, and new ones on the new. |
 | The grid's properties, the hostile runs, the fuzz targets, `markers_overflow_...` | Wider: tall grids are added, and the old seeds stay. |
+| `requests_leave_in_the_turn_that_made_them` | Moved, with the same assertion. |
+| The gateway's seeded histories | Each gateway has its own key for nonces, as a real one has, which mends seed 8226. Reads in even slots skip a proof, so both paths are played. |
 | The lab's checks | `span()` is the slot unless slots overlap. Audits cover the whole height. |
 | `unknown_version` and its two kin, `tests/real-chain` | The unknown version is one that is still unknown, and the served set has one more field. |
 | The other vectors | No case is gone, and no old field of an output has changed. In `page.json`, two flipped bytes are refused for another reason. |

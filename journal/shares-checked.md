@@ -1,6 +1,6 @@
 # An independent check of shares, tall grids and paged tables
 
-The judgements here are model-labelled. The check read the code and ran a model of its own, in Python. It ran none of the product.
+The judgements here are model-labelled. The check read the code and ran a model of its own, in Python. Of the product it ran only the TypeScript client's duties, once. It describes 38b4f61c.
 
 **The count is sound under its assumptions, and so are the fingerprints and the samples.** Two things can still give a wrong answer: [settings that differ](#settings-that-differ), and [a paged table in version 1](#paged-tables).
 
@@ -29,7 +29,7 @@ With 2.5e-10 for a count of members, a slot errs with at most 6.25e-10. A count 
 | The same duties everywhere | Only operations that IEEE 754 fixes, stable sorts, and no path to a NaN. The count's own `exp` and `ln` may differ between machines, which needs no agreement. |
 
 The model's duties, written from the specification, give the same number of places as all 19 vectors that share a blob out.
-For 16 equals they give 45 lanes and a limit of 0.54989, where [the specification's table](../spec/shares.md#the-lanes-of-a-validator) has 46 and 0.545. No vector has that set.
+For 16 equals they give 45 lanes and a limit of 0.54989, where [the specification's table](../spec/shares.md#the-lanes-of-a-validator) has 46 and 0.545. The TypeScript client gives 45 too, and no vector has that set.
 
 ## The search
 
