@@ -27,6 +27,8 @@ since changed, which [Plain names](names.md) translates.
 - [Probing the path with the longest datagram](path-probes.md)
 - [The tall grid](tall-grid.md)
 - [Each validator keeps only its share](shares.md)
+- [An independent check of the count](shares-checked.md)
+- [Pieces go straight in small networks](straight.md)
 - [Slots that overlap](overlapping-slots.md)
 - [What a byte costs a validator and a builder](the-data-path.md)
 - [The wide grid lost to scattered lanes](wide-grid.md)
