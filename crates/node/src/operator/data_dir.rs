@@ -82,6 +82,7 @@ pub(super) fn claim_for_node(
 ) -> Result<(RealFolder, Option<Adoption>), InvalidSetting> {
     let (folder, _lock, mark) = open(config, &network.chain, &key)?;
     let names = folder.list().map_err(|it| unusable(config, it))?;
+    super::colluders_mark::check(&names, network.colluders_max)?;
     let mut noted = names.iter().filter_map(|it| it.strip_prefix(UNPROVEN)?.parse().ok()).max();
     // The operator has removed the log, whose numbers this key may now come to itself.
     if let Some(slot) = noted.take_if(|_| newest_verdict(&folder) == Ok(None)) {

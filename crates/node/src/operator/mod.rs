@@ -10,6 +10,7 @@ mod archive;
 mod capacity;
 mod chain_feed;
 mod checkup;
+mod colluders_mark;
 pub mod config;
 mod data_dir;
 mod duties;
