@@ -19,7 +19,7 @@ Copies of the blob, derived, against 34%. The middle column is the first design:
 
 | Validators | Version 1 | In proportion | The same term | Lanes each |
 |---|---|---|---|---|
-| 16 equals | 16 | 11.5 | 11.5 | 46 |
+| 16 equals | 16 | 11.5 | 11.25 | 45 |
 | 100 equals | 100 | 18.8 | 18.8 | 12 |
 | 500 equals | 250 | 39 | 39 | 5 |
 | 1,000 equals | 250 | 62 | 62 | 4 |

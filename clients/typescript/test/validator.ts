@@ -17,7 +17,7 @@ import {
   u64,
   u8,
 } from "../src/core/bytes.js";
-import { assignment } from "../src/core/chain.js";
+import { assignment, type ValidatorSet } from "../src/core/chain.js";
 import { encode, encodeFirst } from "../src/core/code.js";
 import { decodePoint, domainKey, hash, keyed, short } from "../src/core/crypto.js";
 import { decodeDatagram } from "../src/core/datagram.js";
@@ -124,6 +124,17 @@ export function streamed(piece: ReturnType<typeof seedStrand>["piece"], siblings
   const origin = siblings === 15 ? { usedRows, strandProof } : null;
   const proven = piece.proven.subarray(0, 1024 + 16 * siblings);
   return { kind: "Streamed", slot, turn: 0, lane, strand, last: true, origin, proven };
+}
+
+/** How polls and vouchers name a header (spec/roll-call.md). `colluding` is in thousandths. */
+export function pollTag(id: Bytes, side: number, colluding: number, set: ValidatorSet): Bytes {
+  const { keys, stakes, version = 1, lanesMax = 0 } = set;
+  if (version === 1) return id.subarray(0, 20);
+  const members = [...keys]
+    .sort(([a], [b]) => a - b)
+    .map(([number, key]) => concat(u32(number), key, u64(stakes?.get(number) ?? 1n)));
+  const terms = [u16(side), u32(64), u16(colluding), u8(version), u8(stakes ? 1 : 0), u8(lanesMax)];
+  return hash("larkspur poll v1", id, ...terms, hash("larkspur members v1", ...members)).subarray(0, 20);
 }
 
 /** The lanes that a member is owed, the pieces that their custodians owe it, and whom it may ping (spec/streaming.md). */

@@ -41,6 +41,7 @@ pub const SUITES: &[Suite] = &[
     Suite { name: "payload", plan: rollups::payload, check: run::payload },
     Suite { name: "committee", plan: chain::committee, check: run::committee },
     Suite { name: "assignment", plan: chain::assignment, check: run::assignment },
+    Suite { name: "poll", plan: chain::poll, check: run::poll },
     Suite { name: "stake", plan: chain::stake, check: run::stake },
     Suite { name: "vote", plan: chain::vote, check: run::vote },
     Suite { name: "datagram", plan: wire::datagram, check: run::datagram },

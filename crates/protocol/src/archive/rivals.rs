@@ -25,8 +25,8 @@ use crate::tuning::archive::{SUSPECT_GAP, SUSPECTS_ASKED_MAX};
 /// What a node knows of the headers of one slot.
 #[derive(Debug, Default)]
 struct Inquiry {
-    /// The header that its live slot stayed with.
-    own: Option<(Header, HeaderId)>,
+    /// The header that its live slot stayed with, and the tag by which polls name it.
+    own: Option<(Header, HeaderId, HeaderTag)>,
     /// The peers that are still to be asked, each with the header that it has named, if any.
     suspects: BTreeMap<Validator, Option<HeaderTag>>,
     /// Those that have been asked, and those of them whose answer has yet to come.
@@ -38,7 +38,7 @@ struct Inquiry {
 impl Inquiry {
     fn suspect(&mut self, peer: Validator, tag: Option<HeaderTag>) -> bool {
         let is_suspect = !self.has_evidence
-            && self.own.is_none_or(|(_, own)| Some(own.tag()) != tag)
+            && self.own.is_none_or(|(_, _, own)| Some(own) != tag)
             && self.asked.len() < SUSPECTS_ASKED_MAX
             && !self.asked.contains(&peer);
         if is_suspect {
@@ -58,10 +58,11 @@ pub(super) struct Rivals {
 
 impl Rivals {
     /// Takes the header that the live slot of `entry` stays with.
-    pub fn learn(&mut self, entry: &Entry, header: Header, id: HeaderId) {
+    pub fn learn(&mut self, env: &Env, entry: &Entry, header: Header, id: HeaderId) {
+        let own = entry.info.validators.poll_tag(&env.network(), id);
         let inquiry = self.inquiries.entry(entry.info.slot).or_default();
-        if inquiry.own.replace((header, id)).is_none() {
-            inquiry.suspects.retain(|_, tag| *tag != Some(id.tag()));
+        if inquiry.own.replace((header, id, own)).is_none() {
+            inquiry.suspects.retain(|_, tag| *tag != Some(own));
         }
     }
 
@@ -78,7 +79,8 @@ impl Rivals {
     /// Takes the chain's decision on `entry`.
     pub fn decided(&mut self, now: Time, entry: &Entry) {
         let Some(inquiry) = self.inquiries.get_mut(&entry.info.slot) else { return };
-        if entry.is_band_a_blob && inquiry.own.is_some_and(|(_, own)| Some(own) != entry.accepted())
+        if entry.is_band_a_blob
+            && inquiry.own.is_some_and(|(_, own, _)| Some(own) != entry.accepted())
         {
             entry
                 .info
@@ -140,7 +142,7 @@ impl Rivals {
         let slot = entry.info.slot;
         if let Some(inquiry) = self.inquiries.get_mut(&slot)
             && inquiry.awaited.remove(&peer)
-            && let Some((own, _)) = inquiry.own
+            && let Some((own, ..)) = inquiry.own
             && own.commitment != header.commitment
             && entry.is_signed(env, &header)
         {

@@ -35,5 +35,6 @@ mod stakes;
 mod straight;
 mod streaming;
 mod support;
+mod terms;
 mod validators;
 mod view;

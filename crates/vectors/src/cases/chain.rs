@@ -75,6 +75,30 @@ pub fn assignment() -> Plan {
     plan
 }
 
+pub fn poll() -> Plan {
+    let members = [
+        json!({"validator": "7", "key": public_of(1)}),
+        json!({"validator": "2", "key": public_of(0)}),
+    ];
+    let mut plan = Plan::new(json!({
+            "header_id": hex([0xdd; 32]), "side": 512, "colluders_max": 340,
+            "validators": {"first_slot": "0", "version": "2", "validators": members},
+    }));
+    let stakes = |first: &str| json!({"/validators/validators/0/stake": first, "/validators/validators/1/stake": "1"});
+    plan.valid("version 1 names only the header", json!({"/validators/version": "1"}));
+    plan.valid("version 2", json!({}));
+    plan.valid("the first slot has no part in it", json!({"/validators/first_slot": "9"}));
+    plan.valid("another header", json!({"/header_id": hex([0xde; 32])}));
+    plan.valid("another side", json!({"/side": 64}));
+    plan.valid("fewer may collude", json!({"/colluders_max": 100}));
+    plan.valid("a cap on the lanes", json!({"/validators/lanes_max": "44"}));
+    plan.valid("another number", json!({"/validators/validators/0/validator": "8"}));
+    plan.valid("another key", json!({"/validators/validators/0/key": public_of(2)}));
+    plan.valid("equal stakes", stakes("1"));
+    plan.valid("unequal stakes", stakes("3"));
+    plan
+}
+
 pub fn stake() -> Plan {
     let mut plan = Plan::new(json!({
             "context": context_json(), "stakes": [[3, "40000"], [40, "900"], [957, "70"]],
@@ -122,6 +146,7 @@ fn add_shares(plan: &mut Plan) {
     add("version 2: so do eleven with stakes", &equals(11), json!({}));
     add("version 2: unless a cap forbids it", &equals(11), json!({"/lanes_max": 63}));
     add("version 2: twelve share it out", &equals(12), unstaked());
+    add("version 2: sixteen keep 45 lanes", &equals(16), unstaked());
     add("version 2: a hundred keep twelve lanes", &equals(100), unstaked());
     add("version 2: more on a small grid", &equals(100), json!({"/context/side": 64}));
     add("version 2: fewer if few collude", &equals(100), json!({"/colluders_max": 100}));

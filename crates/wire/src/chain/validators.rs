@@ -20,7 +20,7 @@ use larkspur_grid::Hash;
 use crate::chain::committee::{draw_committee, draw_seats};
 
 use crate::duties::{Duties, Terms};
-use crate::identity::{Identity, PublicKey, Validator};
+use crate::identity::{Identity, PublicKey, Validator, digest};
 use crate::limits::{FIRST_VERSION, LATEST_VERSION};
 
 /// How the chain's input contradicts itself, or what the chain said before.
@@ -76,9 +76,10 @@ pub struct ValidatorSet {
     network_keys: Vec<Identity>,
 }
 
-/// A set's duties on the first network that it was asked about. They are no part of its value.
+/// A set's duties on the first network that it was asked about, and the digest of its members. They are no
+/// part of its value.
 #[derive(Clone, Default)]
-struct CachedDuties(OnceLock<(Terms, Option<Arc<Duties>>)>);
+struct CachedDuties(OnceLock<(Terms, Option<Arc<Duties>>)>, OnceLock<Hash>);
 
 impl PartialEq for CachedDuties {
     fn eq(&self, _: &Self) -> bool {
@@ -312,6 +313,19 @@ impl ValidatorSet {
         let work_out = || Duties::new(terms, &Vec::from_iter(self.stakes())).map(Arc::new);
         let (cached_terms, cached) = self.duties.0.get_or_init(|| (terms, work_out()));
         if *cached_terms == terms { Cow::Borrowed(cached) } else { Cow::Owned(work_out()) }
+    }
+
+    /// The digest of its members' numbers, keys and stakes.
+    pub(crate) fn members_digest(&self) -> &Hash {
+        self.duties.1.get_or_init(|| {
+            let mut bytes = Vec::new();
+            for (member, stake) in self.iter().zip(self.stakes()) {
+                bytes.extend(member.validator.0.to_le_bytes());
+                bytes.extend(member.key.0);
+                bytes.extend(stake.to_le_bytes());
+            }
+            digest("larkspur members v1", &[&bytes])
+        })
     }
 
     fn stake_at(&self, index: usize) -> u64 {

@@ -7,7 +7,9 @@ use std::time::Duration;
 use larkspur_grid::{Axis, Context};
 use larkspur_protocol::{Custody, DiskReply, Env, Input, Party, roll_call};
 use larkspur_verdict::Class;
-use larkspur_wire::{Band, Header, Hop, KeptBands, Keys, Message, Poll, SlotInfo, Time, Validator};
+use larkspur_wire::{
+    Band, Header, HeaderTag, Hop, KeptBands, Keys, Message, Poll, SlotInfo, Time, Validator,
+};
 
 use super::lane_stock::LaneStock;
 use crate::adversary::targets::weakest_bands;
@@ -218,13 +220,18 @@ impl Attacker<'_> {
         Message::Greet { slot: self.slot() }
     }
 
+    fn poll_tag(&self, header: &Header) -> HeaderTag {
+        let SlotState { info, context, .. } = self.current;
+        info.validators.poll_tag(&self.env.network(), header.id(context))
+    }
+
     /// A poll that its recipient must keep, and must answer if this node has seen the slot's header.
     pub fn poll(&self) -> Message {
-        let SlotState { info, context, headers, .. } = self.current;
+        let SlotState { info, headers, .. } = self.current;
         let is_member = info.in_committee(self.env.me().validator);
         let question = info
             .question_of(&self.env.network(), if is_member { Class::Member } else { Class::Other });
-        let header = headers.first().map(|header| header.id(context).tag()).unwrap_or_default();
+        let header = headers.first().map(|header| self.poll_tag(header)).unwrap_or_default();
         Message::Poll(Poll { slot: info.slot, question, header, nonce: 0 })
     }
 
@@ -233,7 +240,7 @@ impl Attacker<'_> {
         let SlotState { info, context, band, .. } = self.current;
         let custodians = self.env.custodians(context, &info.validators);
         let (me, header) =
-            ((self.env.me().validator, custodians.all(*band)), header.id(context).tag());
+            ((self.env.me().validator, custodians.all(*band)), self.poll_tag(header));
         let to_class = |class| {
             let vouch = Message::Vouch {
                 slot: info.slot,

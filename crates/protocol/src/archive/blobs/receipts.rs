@@ -62,7 +62,7 @@ impl Receipts {
             Some(limits) => Yeses::Stake(StakeCount::new(&mut env.rng, limits, bands)),
             None => Yeses::Heads(Count::of_custodians(&mut env.rng, &premises, bands), crashes),
         };
-        let (header, nonce) = (header.tag(), env.rng.random());
+        let (header, nonce) = (info.validators.poll_tag(&env.network(), header), env.rng.random());
         Some(Self {
             awaited: std::iter::from_fn(|| yeses.counter().next_to_poll()).map(Validator).collect(),
             yeses,

@@ -86,7 +86,7 @@ pub struct World {
     pub cookies: BTreeMap<(usize, usize), Cookie>,
     /// Everybody who has a key is below this number.
     size: usize,
-    slots: BTreeMap<u64, Arc<SlotInfo>>,
+    pub slots: BTreeMap<u64, Arc<SlotInfo>>,
     blobs: BTreeMap<u64, Vec<Rc<Blob>>>,
     book: Arc<AddressBook>,
     hosts: Vec<Host>,
