@@ -22,6 +22,7 @@ A proof has whole columns, so those 19 kB become one or two columns. A test hold
 and a proof has two of them. No table can shorten that: a fingerprint takes a whole column.
 
 A builder uses the plain form up to 2,048 entries, so such blobs and their proofs are byte for byte what they were. It uses pages only in version 2, since an earlier gateway finds nothing in them, and would deny what they list.
+That rule for builders was not enough: in version 1 every reader now finds nothing in them too ([gateway-94](bugs/gateway-94.md)).
 
 ## What followed
 

@@ -60,7 +60,8 @@ pub fn configs() -> Vec<Vec<u8>> {
 
 /// The same bytes as a bundle, as a commitment in both forms, and as a bearer token.
 pub fn gateway(input: &[u8]) {
-    let table = Table::parse(&input[..Table::bytes_needed(input).min(input.len())], input.len());
+    let start = &input[..Table::bytes_needed(input, 2).min(input.len())];
+    let table = Table::parse(start, input.len(), 2);
     for digest in input.array_windows().skip(12).step_by(36) {
         if let Some(range) = table.find(Digest(*digest)) {
             assert!(input.get(range.start as usize..range.end as usize).is_some());

@@ -31,7 +31,7 @@ static GENUINE: LazyLock<Genuine> = LazyLock::new(|| {
     let (payload, mut blob) =
         (Vec::from_iter((0..700).map(|place| (place % 251) as u8)), Vec::new());
     pack(&[payload.clone(), vec![1], vec![2]].map(|bytes| Payload::new(bytes.into())), &mut blob);
-    let listings = Listings::of_blob(15, HeaderId([2; 32]), &blob);
+    let listings = Listings::of_blob(15, 2, HeaderId([2; 32]), &blob);
     let certificates = [listings.subject(), Subject::Handover(successor)].map(|subject| {
         let statement = Statement { term: term.id(), subject };
         let signatures = (1..12).map(|number| (Validator(number), statement.sign(&key(number))));

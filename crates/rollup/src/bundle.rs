@@ -10,6 +10,7 @@ mod format;
 mod table;
 
 use bytes::{BufMut, Bytes};
+use larkspur_wire::LATEST_VERSION;
 
 use self::format::Form;
 pub use self::format::{
@@ -29,9 +30,9 @@ pub fn table_bytes(payloads: usize, namespaces: usize) -> usize {
     Form::holding(payloads, namespaces).bytes()
 }
 
-/// Whether `blob` starts with a table.
+/// Whether `blob` starts with a table of any version of the protocol.
 pub fn is_bundle(blob: &[u8]) -> bool {
-    Form::read(blob).is_some()
+    Form::read(blob, LATEST_VERSION).is_some()
 }
 
 /// A client's bytes, with their digest.
@@ -103,7 +104,7 @@ mod tests {
     fn every_payload_is_found_where_the_table_says_whatever_follows_it() {
         let (payloads, mut blob) = (payloads(&["one", "three", "2"]), vec![0xee; 500]);
         pack(&payloads, &mut blob);
-        let table = Table::parse(&blob[..Table::bytes_needed(&blob)], blob.len());
+        let table = Table::parse(&blob[..Table::bytes_needed(&blob, 1)], blob.len(), 1);
         for Payload { digest, bytes, .. } in payloads {
             let range = table.find(digest).unwrap();
             assert_eq!(blob[range.start as usize..range.end as usize], bytes);
@@ -115,7 +116,7 @@ mod tests {
     fn a_payload_that_would_end_after_the_blob_is_not_listed() {
         let (payloads, mut blob) = (payloads(&["kept", "cut off"]), Vec::new());
         pack(&payloads, &mut blob);
-        let table = Table::parse(&blob, blob.len() - 1);
+        let table = Table::parse(&blob, blob.len() - 1, 1);
         assert!(table.find(payloads[0].digest).is_some());
         assert!(table.find(payloads[1].digest).is_none());
     }
@@ -130,7 +131,10 @@ mod tests {
         pack(&payloads, &mut blob);
         for (name, expected) in [("a", &["2"][..]), ("b", &["1", "shared", "3"]), ("c", &[])] {
             let expected = Vec::from_iter(expected.iter().map(|text| Digest::of(text.as_bytes())));
-            assert_eq!(Table::parse(&blob, blob.len()).digests_in(name.parse().unwrap()), expected);
+            assert_eq!(
+                Table::parse(&blob, blob.len(), 2).digests_in(name.parse().unwrap()),
+                expected
+            );
         }
     }
 
@@ -147,7 +151,7 @@ mod tests {
     fn looked_up(table: &Table, blob: &[u8], digest: Digest) -> Option<std::ops::Range<u64>> {
         let (front, page) = table.parts_for(digest);
         let page = page.map(|page| (page.start, &blob[page]));
-        Table::look_up(&blob[..front.min(blob.len())], page, blob.len(), digest)
+        Table::look_up(&blob[..front.min(blob.len())], page, blob.len(), 2, digest)
     }
 
     #[test]
@@ -156,7 +160,7 @@ mod tests {
             let (payloads, mut blob) = (many(count, distinct), Vec::new());
             pack(&payloads, &mut blob);
             assert_eq!(blob[7], if count <= 2045 { 1 } else { 2 });
-            let table = Table::parse(&blob, blob.len());
+            let table = Table::parse(&blob, blob.len(), 2);
             assert_eq!(table.as_bytes().len(), table_bytes(count, 3));
             for Payload { digest, bytes, namespace } in &payloads {
                 let place = table.find(*digest).unwrap();
@@ -173,11 +177,23 @@ mod tests {
         }
     }
 
+    #[test]
+    fn a_paged_table_is_none_in_the_first_version() {
+        let (payloads, mut blob) = (many(3000, 3000), Vec::new());
+        pack(&payloads, &mut blob);
+        let table = Table::parse(&blob, blob.len(), 1);
+        assert_eq!(table, Table::parse(b"no bundle", blob.len(), 1));
+        assert_eq!(Table::bytes_needed(&blob, 1), 0);
+        let look_up =
+            |version| Table::look_up(&blob, None, blob.len(), version, payloads[0].digest);
+        assert_eq!([1, 2].map(|version| look_up(version).is_some()), [false, true]);
+    }
+
     proptest! {
         #[test]
         fn no_table_points_outside_its_blob(count in 0u32..6, rest: Vec<u8>) {
             let blob = [&b"LARKSPR\x01"[..], &count.to_le_bytes(), &rest].concat();
-            for (_, range) in Table::parse(&blob, blob.len()).entries() {
+            for (_, range) in Table::parse(&blob, blob.len(), 2).entries() {
                 prop_assert!(range.start <= range.end && range.end <= blob.len());
             }
         }
@@ -196,7 +212,7 @@ mod tests {
             let entry = |number: usize| HEAD_BYTES + 9 * ENTRY_BYTES + 40 * number;
             copies.iter().for_each(|&(from, to)| blob.copy_within(entry(from)..entry(from) + 32, entry(to)));
             flips.iter().for_each(|&(at, bits)| blob[at] ^= bits);
-            let table = Table::parse(&blob, blob.len());
+            let table = Table::parse(&blob, blob.len(), 2);
             prop_assert!(table.entries().all(|(_, place)| place.end <= blob.len()));
             prop_assert!(table.entries().map(|(_, place)| place.len()).sum::<usize>() <= blob.len());
             for payload in &payloads[..1500] {

@@ -179,7 +179,8 @@ impl Proof {
             page.verify(context, &header.commitment).map_err(ProofError::Table)?;
         }
         let page = self.page.as_ref().map(|page| (page.offset, &page.bytes[..]));
-        let listed = Table::look_up(start, page, header.commitment.length as usize, digest);
+        let (length, version) = (header.commitment.length as usize, trusted.validators.version());
+        let listed = Table::look_up(start, page, length, version, digest);
         if listed.as_ref() != Some(&place.range) {
             return Err(ProofError::NotListed);
         }
@@ -212,14 +213,16 @@ impl Proof {
         if length > 0 {
             self.inclusion.verify(context, &header.commitment, self.offset, start)?;
         }
-        let table_bytes = Some(Table::bytes_needed(start)).filter(|bytes| *bytes <= length);
+        let version = trusted.validators.version();
+        let table_bytes =
+            Some(Table::bytes_needed(start, version)).filter(|bytes| *bytes <= length);
         if self.offset != 0 || start.len() < HEAD_BYTES.min(length).max(table_bytes.unwrap_or(0)) {
             return Err(ProofError::NoTable);
         }
         if context.slot != slot {
             return Err(ProofError::OtherSlot(context.slot));
         }
-        let table = Table::parse(start, length);
+        let table = Table::parse(start, length, version);
         let commitment = |digest| {
             Some(Commitment::Generic(
                 Place { slot, header: id, range: table.find(digest)? },

@@ -66,10 +66,10 @@ pub struct Listings {
 }
 
 impl Listings {
-    /// Those of `blob`, which has this `slot` and `header`. It hashes each byte three times over, so
-    /// keep it off a thread that others wait for.
-    pub fn of_blob(slot: u64, header: HeaderId, blob: &[u8]) -> Self {
-        let table = Table::parse(blob, blob.len());
+    /// Those of `blob`, which has this `header`, in a `slot` of this `version`. It hashes each byte three times
+    /// over, so keep it off a thread that others wait for.
+    pub fn of_blob(slot: u64, version: u8, header: HeaderId, blob: &[u8]) -> Self {
+        let table = Table::parse(blob, blob.len(), version);
         let entries = table.entries().filter_map(|(digest, place)| {
             let (offset, length, payload) = (place.start as u32, place.len() as u32, &blob[place]);
             let is_true = length > 0 && Digest::of(payload) == digest;

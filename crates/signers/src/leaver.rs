@@ -62,8 +62,9 @@ impl Reads {
             let blob = read.inspect_err(
                 |error| tracing::warn!(slot, %error, "cannot read the blob that it is to sign for"),
             );
-            let blob = blob.ok()?.bytes;
-            Some(in_lull(&desk.state, move || Listings::of_blob(slot, header, &blob).root()).await)
+            let (blob, version) = (blob.ok()?.bytes, decision.info.version());
+            let root = move || Listings::of_blob(slot, version, header, &blob).root();
+            Some(in_lull(&desk.state, root).await)
         };
         self.running.insert(slot, tasks::errand(read));
     }

@@ -226,7 +226,7 @@ impl Signing {
         let (context, accepted) = (decision.info.context(&desk.network), decision.header());
         let work_out = move || {
             let (header, blob) = holdings.read(context)?;
-            let root = || Listings::of_blob(context.slot, header, &blob).root();
+            let root = || Listings::of_blob(context.slot, context.version, header, &blob).root();
             Ok::<_, DiskError>((Some(header) == accepted).then(root))
         };
         in_lull(&desk.state, work_out).await.unwrap_or_else(|error| {

@@ -61,7 +61,7 @@ fn blob(header: u8) -> Vec<u8> {
 }
 
 fn root(slot: u64, header: u8) -> Subject {
-    Listings::of_blob(slot, HeaderId([header; 32]), &blob(header)).subject()
+    Listings::of_blob(slot, 2, HeaderId([header; 32]), &blob(header)).subject()
 }
 
 impl Holdings for Mutex<Option<u8>> {

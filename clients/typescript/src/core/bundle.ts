@@ -11,6 +11,12 @@ const [PAGE_ENTRIES, PAGED_ENTRY_BYTES] = [256, 40];
 /** How many of a blob's first bytes tell the size of its table. */
 export const TABLE_PREFIX_BYTES = 12;
 
+/** A blob's length, and its slot's version of the protocol. Version 1 has no paged tables. */
+export interface BlobTerms {
+  length: number;
+  version: number;
+}
+
 /** A run of a blob's bytes. */
 export interface Extent {
   offset: number;
@@ -30,19 +36,19 @@ interface Form {
   end: number;
 }
 
-function formOf(start: Bytes, blobLength: number): Form | undefined {
+function formOf(start: Bytes, blob: BlobTerms): Form | undefined {
   if (start.length < TABLE_PREFIX_BYTES || !equal(start.subarray(0, 7), MAGIC)) return undefined;
-  const isPaged = start[7] === PAGED;
+  const isPaged = start[7] === PAGED && blob.version > 1;
   const count = isPaged ? littleEndian(start.subarray(8, 10)) + 1 : littleEndian(start.subarray(8, 12));
   if (!isPaged && (start[7] !== PLAIN || count > PLAIN_ENTRIES_MAX)) return undefined;
   const directoryEnd = TABLE_PREFIX_BYTES + ROW_BYTES * (isPaged ? Math.ceil(count / PAGE_ENTRIES) : count);
   const pagesEnd = directoryEnd + (isPaged ? PAGED_ENTRY_BYTES * count : 0);
   const end = pagesEnd + (isPaged ? ROW_BYTES * littleEndian(start.subarray(10, 12)) : 0);
-  return end <= blobLength ? { isPaged, directoryEnd, pagesEnd, end } : undefined;
+  return end <= blob.length ? { isPaged, directoryEnd, pagesEnd, end } : undefined;
 }
 
-/** The size of a blob's table, given the blob's first bytes and its length, or 0 if it has none. */
-export const tableBytes = (start: Bytes, blobLength: number): number => formOf(start, blobLength)?.end ?? 0;
+/** The size of a blob's table, given the blob's first bytes, or 0 if it has none. */
+export const tableBytes = (start: Bytes, blob: BlobTerms): number => formOf(start, blob)?.end ?? 0;
 
 const rowsOf = (bytes: Bytes) =>
   cut(bytes, ROW_BYTES).map((row) => ({
@@ -94,8 +100,8 @@ export interface Table {
 }
 
 /** Reads the table. `start` is the blob up to the end of its table, or more. */
-export function readTable(start: Bytes, blobLength: number): Table {
-  const [form, table] = [formOf(start, blobLength), { entries: [], runs: [], places: new Map() } as Table];
+export function readTable(start: Bytes, blob: BlobTerms): Table {
+  const [form, table] = [formOf(start, blob), { entries: [], runs: [], places: new Map() } as Table];
   if (!form || form.end > start.length) return table;
   const add = (entry: Entry, mayPlace: (key: string) => boolean) => {
     const [key, { offset, length }] = [hex(entry.digest), entry];
@@ -103,11 +109,11 @@ export function readTable(start: Bytes, blobLength: number): Table {
     if (!table.places.has(key) && mayPlace(key)) table.places.set(key, { offset, length });
   };
   if (!form.isPaged) {
-    for (const entry of plainEntries(start, form, blobLength)) add(entry, () => true);
+    for (const entry of plainEntries(start, form, blob.length)) add(entry, () => true);
     const runs = table.entries.filter(({ length }) => length === 0);
     return { ...table, runs: runs.map(({ digest, offset }) => ({ digest, offset })) };
   }
-  const directory = directoryOf(start, form, blobLength);
+  const directory = directoryOf(start, form, blob.length);
   if (!directory) return table;
   for (let page = 0; page < directory.pages; page++) {
     for (const entry of directory.entries(page, start, 0))
@@ -118,8 +124,8 @@ export function readTable(start: Bytes, blobLength: number): Table {
 }
 
 /** Where each payload is said to lie, by its digest in hex. `start` is the blob up to the end of its table, or more. */
-export const parseTable = (start: Bytes, blobLength: number): Map<string, Extent> =>
-  readTable(start, blobLength).places;
+export const parseTable = (start: Bytes, blob: BlobTerms): Map<string, Extent> =>
+  readTable(start, blob).places;
 
 /**
  * Whether the table lists this digest at this place. A plain table must be all within `start`. Of a paged one the
@@ -127,16 +133,16 @@ export const parseTable = (start: Bytes, blobLength: number): Map<string, Extent
  */
 export function lists(
   start: Bytes,
-  blobLength: number,
+  blob: BlobTerms,
   { digest, offset, length }: Entry,
   page = { offset: 0, payload: start },
 ): boolean {
-  const form = formOf(start, blobLength);
+  const form = formOf(start, blob);
   if (!form || form.directoryEnd > start.length) return false;
-  const directory = form.isPaged ? directoryOf(start, form, blobLength) : undefined;
+  const directory = form.isPaged ? directoryOf(start, form, blob.length) : undefined;
   const entries = form.isPaged
     ? directory?.entries(directory.pageOf(hex(digest)), page.payload, page.offset)
-    : plainEntries(start, form, blobLength);
+    : plainEntries(start, form, blob.length);
   const listed = [...(entries ?? [])].find((entry) => equal(entry.digest, digest));
   return listed?.offset === offset && listed.length === length;
 }

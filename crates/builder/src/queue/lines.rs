@@ -284,7 +284,10 @@ mod tests {
             }
             pack(&take(&mut queue), &mut blob);
             assert!(blob.len() <= side.capacity_bytes());
-            assert_eq!(Table::parse(&blob, blob.len()).digests_in("0".parse().unwrap()).len(), 1);
+            assert_eq!(
+                Table::parse(&blob, blob.len(), 2).digests_in("0".parse().unwrap()).len(),
+                1
+            );
         }
     }
 }

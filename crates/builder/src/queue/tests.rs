@@ -376,6 +376,6 @@ fn short_payloads_fill_the_table_or_the_blob_and_overflow_neither() {
         let (own, mut blob) = (Payload::new("the own".into()), Vec::new());
         pack(&bench.queue.take_behind(own, start(100), bench.now), &mut blob);
         assert!(blob.len() <= bytes);
-        assert_eq!(Table::parse(&blob, blob.len()).entries().count(), expected);
+        assert_eq!(Table::parse(&blob, blob.len(), 2).entries().count(), expected);
     }
 }

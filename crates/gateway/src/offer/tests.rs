@@ -61,7 +61,7 @@ async fn short_offers_go_in_batches_and_keep_their_line() {
         assert!(offer_all(gateway).await.iter().all(|answer| *answer == expected));
     }
     let blob = server.next_blob(&info, Vec::new());
-    let listed = larkspur_rollup::bundle::Table::parse(&blob, blob.len()).digests_in(namespace);
+    let listed = larkspur_rollup::bundle::Table::parse(&blob, blob.len(), 2).digests_in(namespace);
     assert!(listed.into_iter().eq(line.iter().map(|payload| payload.digest)));
 }
 

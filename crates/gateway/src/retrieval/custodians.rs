@@ -121,7 +121,7 @@ pub trait Custodians: Send + Sync {
     /// Reads the start of that blob, with all of its table.
     async fn read_table(&self, class: ReadClass, decision: &Decision) -> Result<Retrieved, Unread> {
         let start = self.read(class, decision, 0..FIRST_READ_BYTES).await?;
-        match Table::bytes_needed(&start.bytes) {
+        match Table::bytes_needed(&start.bytes, decision.info.version()) {
             ..=FIRST_READ_BYTES => Ok(start),
             needed => self.read(class, decision, 0..needed).await,
         }

@@ -337,7 +337,12 @@ impl Ledger {
             let is_latest = self.latest_decided() == Some(slot);
             let class = if is_latest { ReadClass::Put } else { ReadClass::Background };
             listing = Some(match self.custodians.read_table(class, decision).await {
-                Ok(start) => Listing::new(header, start.manifest.layout(), &start.bytes),
+                Ok(start) => Listing::new(
+                    header,
+                    start.manifest.layout(),
+                    &start.bytes,
+                    decision.info.version(),
+                ),
                 // No put may wait for a source that stalls.
                 Err(error) if is_latest || self.sources.is_empty() => return Err(error.into()),
                 Err(_) => self.listing_from_sources(decision).await?,

@@ -104,9 +104,9 @@ pub(super) fn check_table(network: &Network, decision: &Decision, part: &[u8]) -
         let inclusion = Inclusion { before: Vec::new(), after: Vec::new(), siblings };
         inclusion.verify(&context, &header.commitment, 0, start).ok()?;
     }
-    let listing = Listing::new(id, Layout::new(network.side, length), start);
+    let listing = Listing::new(id, Layout::new(network.side, length), start, context.version);
     // The part is archived as it comes, so it may have no more than the table's columns.
-    let needed = Table::bytes_needed(start).max(HEAD_BYTES).min(length);
+    let needed = Table::bytes_needed(start, context.version).max(HEAD_BYTES).min(length);
     (needed..=listing.start_columns().end).contains(&start.len()).then_some(listing)
 }
 
@@ -118,8 +118,9 @@ pub(super) fn listing_if_empty(network: &Network, decision: &Decision) -> Option
     pack(&[], &mut bundle);
     [bundle, Vec::new()].into_iter().find_map(|blob| {
         let commitment = *Grid::commit(context, &blob).ok()?.manifest().commitment();
-        (Header::sign(&*KEYS, &context, commitment).id(&context) == id)
-            .then(|| Listing::new(id, Layout::new(network.side, blob.len()), &blob))
+        (Header::sign(&*KEYS, &context, commitment).id(&context) == id).then(|| {
+            Listing::new(id, Layout::new(network.side, blob.len()), &blob, context.version)
+        })
     })
 }
 

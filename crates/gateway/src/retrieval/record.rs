@@ -11,8 +11,8 @@ use larkspur_rollup::commitment::{Commitment, Place};
 use larkspur_rollup::namespace::{Namespace, PutId};
 use larkspur_rollup::proof::AcceptedHeader;
 use larkspur_wire::{
-    Cursor, Decision, Header, HeaderId, Malformed, Network, PublicKey, SecretKey, Signature,
-    SlotInfo, Time, Validator, Vote,
+    Cursor, Decision, Header, HeaderId, LATEST_VERSION, Malformed, Network, PublicKey, SecretKey,
+    Signature, SlotInfo, Time, Validator, Vote,
 };
 
 /// The most that a segment holds, unless one column is longer. Smaller ones cost more requests, and larger
@@ -97,7 +97,8 @@ impl Record {
         let (settles, start) = (input.u64()?..=input.u64()?, Time(input.u64()?));
         let blob = input.bool()?.then(|| {
             let (header, length) = (HeaderId(input.array()?), input.u32()? as usize);
-            Ok(Listing::new(header, Layout::new(side, length), input.rest()))
+            // A record has no bytes of a table that its slot's version does not know.
+            Ok(Listing::new(header, Layout::new(side, length), input.rest(), LATEST_VERSION))
         });
         let blob = blob.transpose()?;
         if settles.is_empty() { Err(Malformed) } else { Ok(Self { settles, start, blob }) }
@@ -105,9 +106,9 @@ impl Record {
 }
 
 impl Listing {
-    /// `start` is the start of the blob, with all of its table.
-    pub fn new(header: HeaderId, layout: Layout, start: &[u8]) -> Self {
-        Self { header, layout, table: Arc::new(Table::parse(start, layout.length())) }
+    /// `start` is the start of the blob, with all of its table, and `version` is its slot's.
+    pub fn new(header: HeaderId, layout: Layout, start: &[u8], version: u8) -> Self {
+        Self { header, layout, table: Arc::new(Table::parse(start, layout.length(), version)) }
     }
 
     /// The columns that show the blob's table, or that it has none.
@@ -257,9 +258,9 @@ mod tests {
         #![proptest_config(ProptestConfig::with_cases(32))]
 
         #[test]
-        fn segments_are_whole_columns_and_give_back_any_bytes(length in 1..3_000_000_usize, is_tall: bool, a: usize, b: usize) {
-            let blob: Bytes = (0..2 * length).map(|index| (index % 251) as u8).collect();
-            let listing = Listing::new(HeaderId([0; 32]), Layout::new(if is_tall { Side::MIN } else { Side::FULL }, 2 * length), &[]);
+        fn segments_are_whole_columns_and_give_back_any_bytes(length in 1..6_000_000_usize, is_tall: bool, a: usize, b: usize) {
+            let blob: Bytes = (0..length).map(|index| (index % 251) as u8).collect();
+            let listing = Listing::new(HeaderId([0; 32]), Layout::new(if is_tall { Side::MIN } else { Side::FULL }, length), &[], LATEST_VERSION);
             let bytes = a % length..a % length + 1 + b % (length - a % length);
             let held: Vec<_> = listing.segments_of(&bytes).map(|it| listing.segment(it)).collect();
             prop_assert!(held.iter().all(|it| listing.layout.whole_columns(it) == *it));

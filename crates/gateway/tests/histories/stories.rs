@@ -154,7 +154,8 @@ async fn after_days_of_full_tables_the_index_has_every_digest_and_no_other() {
         let mut table = b"LARKSPR\x01".to_vec();
         table.put_u32_le(digests.len() as u32);
         digests.iter().for_each(|digest| table.extend(digest.0.iter().chain(&1_u32.to_le_bytes())));
-        let blob = Some(Listing::new(HeaderId([0; 32]), Layout::new(Side::FULL, 1 << 20), &table));
+        let blob =
+            Some(Listing::new(HeaderId([0; 32]), Layout::new(Side::FULL, 1 << 20), &table, 1));
         let start = Time(0) + SLOT * slot as u32;
         catalogue.add(Arc::new(Record { settles: slot..=slot, start, blob }));
         samples.extend((slot % (10 * days) == 0).then_some((digests[0], slot)));

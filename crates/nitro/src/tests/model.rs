@@ -57,7 +57,7 @@ pub fn settled() -> Model {
 pub fn certificate() -> NitroCertificate {
     let (payload, mut blob) = (Payload::new(BATCH), Vec::new());
     pack(std::slice::from_ref(&payload), &mut blob);
-    let proof = Listings::of_blob(7, HeaderId([1; 32]), &blob).prove(payload.digest).unwrap();
+    let proof = Listings::of_blob(7, 2, HeaderId([1; 32]), &blob).prove(payload.digest).unwrap();
     NitroCertificate { anchor: [2; 32], proof }
 }
 

@@ -53,7 +53,7 @@ async fn give_payload(
     let digest = own.digest;
     sleep(sealing_time(&turn.info).since(system_time())).await;
     let bundle = turn.before_start(turn.own_blobs.seal(&turn.info, own)).await?;
-    let place = Table::parse(&bundle, bundle.len()).find(digest);
+    let place = Table::parse(&bundle, bundle.len(), turn.info.version()).find(digest);
     let offset = place.expect("a bundle lists what it was sealed for").start;
     let mut answer = turn.sign(bundle).await?;
     answer["digest"] = json!(Hex(digest.0));

@@ -64,7 +64,7 @@ pub fn payload() -> Payload {
 fn listings(slot: u64) -> Listings {
     let mut blob = Vec::new();
     pack(&[payload()], &mut blob);
-    Listings::of_blob(slot, HeaderId([2; 32]), &blob)
+    Listings::of_blob(slot, 2, HeaderId([2; 32]), &blob)
 }
 
 impl Gateway {

@@ -10,6 +10,7 @@
 use std::ops::Range;
 
 use bytes::{Buf, BufMut};
+use larkspur_wire::FIRST_VERSION;
 
 use crate::digest::Digest;
 
@@ -33,7 +34,7 @@ pub const RUNS_MAX: usize = u16::MAX as usize;
 pub const TABLE_BYTES_MAX: usize = Form::Paged { count: PAYLOADS_MAX, runs: RUNS_MAX }.bytes();
 
 /// The form and the size of a table.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Form {
     Plain { count: usize },
     Paged { count: usize, runs: usize },
@@ -64,15 +65,15 @@ fn number_at(bytes: &[u8], at: usize) -> usize {
 }
 
 impl Form {
-    /// The form that the head at the `start` of a blob names, if it has one.
-    pub fn read(start: &[u8]) -> Option<Self> {
+    /// The form that the head at the `start` of a blob names, if a slot of this `version` has that form.
+    pub fn read(start: &[u8], version: u8) -> Option<Self> {
         let mut head = start.get(..HEAD_BYTES)?.strip_prefix(&MAGIC)?;
         match head.get_u8() {
             PLAIN => {
                 let count = head.get_u32_le() as usize;
                 (count <= PLAIN_ENTRIES_MAX).then_some(Self::Plain { count })
             }
-            PAGED => {
+            PAGED if version > FIRST_VERSION => {
                 let count = usize::from(head.get_u16_le()) + 1;
                 Some(Self::Paged { count, runs: head.get_u16_le().into() })
             }
@@ -163,9 +164,9 @@ pub(super) struct Directory {
 }
 
 impl Directory {
-    /// Reads it from the `start` of a blob. There is none if the table is not paged, or claims more bytes than the blob has.
-    pub fn read(start: &[u8], blob_bytes: usize) -> Option<Self> {
-        let form @ Form::Paged { count, .. } = Form::read(start)? else { return None };
+    /// Reads it from the `start` of a blob. There is none if that `form` is not paged, or it claims more bytes than the blob has.
+    pub fn read(form: Form, start: &[u8], blob_bytes: usize) -> Option<Self> {
+        let Form::Paged { count, .. } = form else { return None };
         let (rows, _) = start.get(HEAD_BYTES..form.front_bytes())?.as_chunks::<ENTRY_BYTES>();
         let budgets = Vec::from_iter(rows.iter().map(|row| number_at(row, 32)));
         let mut fences =

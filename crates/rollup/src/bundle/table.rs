@@ -1,4 +1,6 @@
 //! What a blob's table lists, in either of its forms.
+//!
+//! Invariant: nothing reads a table without its slot's version of the protocol, since the first has no paged form.
 
 use std::collections::HashSet;
 use std::ops::Range;
@@ -14,6 +16,7 @@ use crate::namespace::Namespace;
 pub struct Table {
     /// The table as the blob has it.
     bytes: Bytes,
+    form: Option<Form>,
     blob_bytes: usize,
     /// Sorted by digest. The first entry for a digest has its place, and the others only put it into namespaces.
     entries: Vec<Entry>,
@@ -22,22 +25,24 @@ pub struct Table {
 }
 
 impl Table {
-    /// How much of a blob [`Table::parse`] needs, given its start.
-    pub fn bytes_needed(start: &[u8]) -> usize {
-        Form::read(start).map_or(0, Form::bytes)
+    /// How much of a blob [`Table::parse`] needs, given its start and its slot's `version`.
+    pub fn bytes_needed(start: &[u8], version: u8) -> usize {
+        Form::read(start, version).map_or(0, Form::bytes)
     }
 
-    /// Reads the table from the start of a blob of `blob_bytes`. A blob that is not a bundle holds nothing.
-    pub fn parse(start: &[u8], blob_bytes: usize) -> Self {
-        let bytes = Bytes::copy_from_slice(&start[..Self::bytes_needed(start).min(start.len())]);
+    /// Reads the table from the start of a blob of `blob_bytes`, in a slot of this `version`.
+    /// A blob that is not a bundle there holds nothing.
+    pub fn parse(start: &[u8], blob_bytes: usize, version: u8) -> Self {
+        let form = Form::read(start, version);
+        let bytes = Bytes::copy_from_slice(&start[..form.map_or(0, Form::bytes).min(start.len())]);
         let (mut entries, mut runs) = (Vec::new(), Vec::new());
-        match Form::read(&bytes).filter(|form| form.bytes() == bytes.len()) {
+        match form.filter(|form| form.bytes() == bytes.len()) {
             Some(Form::Plain { .. }) => {
                 entries.extend(plain_entries(&bytes, blob_bytes));
                 runs.extend(entries.iter().filter(|entry| entry.place(&bytes).is_empty()));
                 entries.sort_by_key(|entry| entry.digest(&bytes));
             }
-            Some(_) if let Some(directory) = Directory::read(&bytes, blob_bytes) => {
+            Some(form) if let Some(directory) = Directory::read(form, &bytes, blob_bytes) => {
                 entries = paged_entries(&directory, &bytes);
                 runs.extend(directory.runs(&bytes));
                 runs.sort_by_key(|run| run.offset);
@@ -45,7 +50,7 @@ impl Table {
             _ => {}
         }
         entries.shrink_to_fit();
-        Self { bytes, blob_bytes, entries, runs }
+        Self { bytes, form, blob_bytes, entries, runs }
     }
 
     /// Where a blob of `blob_bytes` lists `digest`, by as little of it as a proof shows: its `start`,
@@ -54,10 +59,12 @@ impl Table {
         start: &[u8],
         more: Option<(usize, &[u8])>,
         blob_bytes: usize,
+        version: u8,
         digest: Digest,
     ) -> Option<Range<u64>> {
-        let Some(directory) = Directory::read(start, blob_bytes) else {
-            return Self::parse(start, blob_bytes).find(digest);
+        let Some(directory) = Directory::read(Form::read(start, version)?, start, blob_bytes)
+        else {
+            return Self::parse(start, blob_bytes, version).find(digest);
         };
         let page = directory.page_of(&digest.0);
         let (wanted, (offset, bytes)) = (directory.bytes_of(page), more.unwrap_or((0, start)));
@@ -68,9 +75,10 @@ impl Table {
 
     /// What [`Table::look_up`] needs for `digest`: the blob's start up to some length, and its page if the table has pages.
     pub fn parts_for(&self, digest: Digest) -> (usize, Option<Range<usize>>) {
-        let directory = Directory::read(&self.bytes, self.blob_bytes);
+        let directory =
+            self.form.and_then(|form| Directory::read(form, &self.bytes, self.blob_bytes));
         let page = directory.map(|directory| directory.bytes_of(directory.page_of(&digest.0)));
-        (Form::read(&self.bytes).map_or(0, Form::front_bytes), page)
+        (self.form.map_or(0, Form::front_bytes), page)
     }
 
     /// The table as the blob has it, or as much of it as fits the blob.

@@ -243,8 +243,10 @@ impl Collector {
 
     /// The true listings of the blob that the chain has accepted in `slot`.
     pub(super) async fn find_listings(&self, slot: u64) -> Option<Listings> {
-        let header = self.desk.state.read(|snapshot| snapshot.decisions.get(slot)?.header())?;
+        let decision = self.desk.state.read(|snapshot| snapshot.decisions.get(slot).cloned())?;
+        let (header, version) = (decision.header()?, decision.info.version());
         let bundle = self.gateway.keeper.bundle(slot, header).await?;
-        Some(in_lull(&self.desk.state, move || Listings::of_blob(slot, header, &bundle)).await)
+        let list = move || Listings::of_blob(slot, version, header, &bundle);
+        Some(in_lull(&self.desk.state, list).await)
     }
 }

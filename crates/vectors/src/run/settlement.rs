@@ -46,7 +46,8 @@ pub fn signers(input: &Value) -> Outcome {
 
 pub fn listings(input: &Value) -> Outcome {
     let (blob, header) = (bytes(&input["blob"]), HeaderId(array(&input["header_id"])));
-    let listings = Listings::of_blob(plain(&input["slot"]), header, &blob);
+    let listings =
+        Listings::of_blob(plain(&input["slot"]), plain(&input["version"]), header, &blob);
     let proof = match optional(&input["digest"]) {
         Some(digest) => hex(listings.prove(Digest(array(digest))).ok_or("not_listed")?.to_bytes()),
         None => Value::Null,

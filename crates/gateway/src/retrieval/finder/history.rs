@@ -125,7 +125,7 @@ impl Finder {
 
     /// Makes the table's part of a slot whose own object is false or not there.
     async fn table_from_segment(&self, party: Party, slot: u64) -> Result<Bytes, ArchiveError> {
-        let table = self.ledger.table_from_segment(Some(party), slot).await;
+        let table = self.ledger.table_from_segment(Some(party), slot, None).await;
         if table == Err(ArchiveError::Damaged) {
             self.keeper.suspect(slot);
         }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use larkspur_http::Party;
 use larkspur_rollup::bundle::Table;
 use larkspur_runtime::compute::compute;
-use larkspur_wire::Decision;
+use larkspur_wire::{Decision, FIRST_VERSION, LATEST_VERSION};
 
 use super::{Ledger, Unentered};
 use crate::retrieval::archive::ArchiveError;
@@ -44,7 +44,7 @@ impl Ledger {
         &self,
         record: &Record,
     ) -> Result<(), ArchiveError> {
-        let table = match self.table_from_segment(None, record.slot()).await {
+        let table = match self.table_from_segment(None, record.slot(), None).await {
             Ok(table) => table,
             Err(_) => {
                 let decision = Arc::new(self.decision_of(record).await?);
@@ -56,17 +56,25 @@ impl Ledger {
     }
 
     /// Makes the table's part of `slot` from its evidence and its first segments, in the turn of `party`.
+    /// A paged table takes the slot's version too, from the decision that is `told` or else from this gateway's.
     pub(in crate::retrieval) async fn table_from_segment(
         &self,
         party: Option<Party>,
         slot: u64,
+        told: Option<Arc<Decision>>,
     ) -> Result<Bytes, ArchiveError> {
         let evidence = self.archive.evidence(slot).await?;
         let layout = evidence.manifest.layout();
-        let blob = Listing::new(evidence.header(), layout, &[]);
+        let blob = Listing::new(evidence.header(), layout, &[], LATEST_VERSION);
         let segment = |number| self.archive.segment_for(party, slot, &blob, number);
         let first = segment(0).await?;
-        let columns = layout.whole_columns(&(0..Table::bytes_needed(&first).max(1)));
+        let needed = |version| Table::bytes_needed(&first, version);
+        let version = match told.or_else(|| self.decision(slot)) {
+            Some(decision) => decision.info.version(),
+            None if needed(FIRST_VERSION) == needed(LATEST_VERSION) => FIRST_VERSION,
+            None => self.archive.decision(slot).await?.info.version(),
+        };
+        let columns = layout.whole_columns(&(0..needed(version).max(1)));
         let columns = match columns.end <= first.len() {
             true => first.slice(columns),
             false => blob.gather(&columns, segment).await?,
@@ -83,7 +91,9 @@ impl Ledger {
     ) -> Result<Listing, Unentered> {
         let (network, slot) = (self.archive.network, decision.info.slot);
         if was_recorded {
-            let own = [self.archive.table(slot).await, self.table_from_segment(None, slot).await];
+            let told = Some(decision.clone());
+            let own =
+                [self.archive.table(slot).await, self.table_from_segment(None, slot, told).await];
             let check = |table: Bytes| check_table(&network, decision, &table);
             if let Some(listing) = own.into_iter().flatten().find_map(check) {
                 return Ok(listing);

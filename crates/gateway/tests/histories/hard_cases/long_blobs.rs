@@ -17,11 +17,11 @@ fn vote_for(proof: &mut Proof) -> Trusted {
         [&b"\x10larkspur vote v1"[..], &context.chain, &context.slot.to_le_bytes(), &[1], &id.0];
     proof.accepted.votes.push((Validator(0), keys.sign(blake3::hash(&said.concat()).as_bytes())));
     let voter = Identity { validator: Validator(0), key: keys.public() };
-    let (validators, randomness) = (ValidatorSet::new(0, [voter]).unwrap(), context.randomness);
+    let validators = ValidatorSet::new(0, [voter]).unwrap().with_version(2);
     Trusted {
         chain: context.chain,
         validators,
-        randomness,
+        randomness: context.randomness,
         header: Some(id),
         committee: 1,
         quorum: 1,
@@ -64,5 +64,40 @@ async fn a_put_in_a_long_table_or_a_tall_grid_is_proven_from_the_archive() {
             check_table(&network, &decision, &part).unwrap().table.entries().count(),
             others + 1
         );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_paged_table_lists_nothing_in_the_first_version() {
+    for (version, blob_bytes) in [(2, Some(8 << 20)), (1, None)] {
+        let network = Network { side: Side::new(64).unwrap(), blob_bytes, ..NETWORK };
+        let (world, shelf) =
+            (World::resume(Chain::of(network, None), Arc::default()), Shelf::new());
+        sleep(SECOND).await;
+        let setup = Setup { everything: true, ..USUAL };
+        let mut running = world.start(&shelf, setup);
+        let slot = world.next_decision().await.info.slot + 1;
+        let others = (0..2500).map(|number| Payload::new(number.to_string().into()));
+        world.extras.lock().unwrap().extend(others.chain([batch()]));
+        let decision = world.next_decision().await;
+        world.extras.lock().unwrap().clear();
+        assert_eq!((decision.info.slot, decision.info.version()), (slot, version));
+
+        // The second time, all comes from the archive of a gateway that has restarted.
+        for age in [SLOT, OVER_AN_HOUR] {
+            sleep(age).await;
+            if age == OVER_AN_HOUR {
+                running = world.start(&shelf, setup);
+            }
+            let answer = running.insist(&Commitment::Keccak(batch().digest)).await;
+            assert_eq!(answer.err(), (version == 1).then_some(GetRefusal::Unknown));
+            // What it gives as a source is the same, whether it has kept that or makes it anew.
+            for _ in 0..2 {
+                let part = running.gateway.finder.part(client(0).party, slot, Part::Table).await;
+                let listing = check_table(&network, &decision, &part.unwrap().0).unwrap();
+                assert_eq!(listing.table.entries().count(), if version == 1 { 0 } else { 2501 });
+                shelf.remove_all("tables/");
+            }
+        }
     }
 }

@@ -4,13 +4,13 @@ use larkspur_grid::{Context, Inclusion};
 use larkspur_rollup::bundle::Digest;
 use serde_json::{Value, json};
 
-use super::{accepted, base64, proof_at, table_of, voters};
-use crate::cases::{CONTEXT, Slot};
+use super::{base64, proof_at, table_of, voters};
+use crate::cases::{CONTEXT, Slot, validator_set};
 use crate::file::Plan;
 use crate::input::hex;
 
 /// A bundle with a paged table, written from the specification. An item that starts with `LkNS` begins a run.
-fn bundle(items: &[impl AsRef<str>]) -> Vec<u8> {
+pub fn bundle(items: &[impl AsRef<str>]) -> Vec<u8> {
     let (mut entries, mut runs, mut bytes) = (Vec::new(), Vec::new(), Vec::new());
     for item in items.iter().map(AsRef::as_ref) {
         if item.starts_with("LkNS") {
@@ -42,13 +42,22 @@ fn with(blob: &[u8], at: usize, bytes: &[u8]) -> Vec<u8> {
 }
 
 fn set(blob: &[u8]) -> Value {
-    json!({"/blob": hex(blob)})
+    json!({"/version": 2, "/blob": hex(blob)})
+}
+
+/// The changes that make `proof` the case's, in a slot of version 2 that has accepted its header.
+fn accepted(proof: Value) -> Value {
+    let mut set = super::accepted(proof);
+    set["/validators"] = validator_set();
+    set["/validators"]["version"] = json!("2");
+    set
 }
 
 pub fn add_tables(plan: &mut Plan) {
     let blob = bundle(&["one", "LkNSa", "three", "2", "one"]);
     let number = |at, number: u32| set(&with(&blob, at, &number.to_le_bytes()));
     plan.valid("paged: a digest twice, and a run", set(&blob));
+    plan.valid("paged: in version 1", json!({"/blob": hex(&blob)}));
     plan.valid("paged: the table does not fit", set(&blob[..200]));
     plan.valid("paged: the budget is more than the blob has", number(44, 13));
     plan.valid("paged: the last entry is over the budget", number(44, 11));
@@ -62,10 +71,21 @@ pub fn add_tables(plan: &mut Plan) {
 pub fn add_namespaces(plan: &mut Plan) {
     let items = ["plain", "LkNSb", "one", "LkNSa", "two", "one", "three", "LkNSc", "four"];
     plan.valid("paged: in the order of their bytes", set(&bundle(&items)));
+    plan.valid("paged: in version 1", json!({"/blob": hex(bundle(&items))}));
     plan.valid(
         "paged: the later of two runs at one offset",
         set(&bundle(&["LkNSb", "LkNSa", "1", "LkNSa", "LkNSb", "2"])),
     );
+}
+
+pub fn add_listings(plan: &mut Plan) {
+    let items = (0..14).map(|number| number.to_string()).chain(["LkNSa".into(), "one".into()]);
+    let slot = Slot::of(bundle(&Vec::from_iter(items)), Default::default());
+    let [first, whole] = [512, slot.blob.len()].map(|end| proof_at(&slot, 0..end, &voters()));
+    plan.valid("paged: a table of two columns", accepted(whole.clone()));
+    plan.invalid("no_table", "paged: its first column", accepted(first.clone()));
+    plan.valid("paged: in version 1", super::accepted(whole));
+    plan.valid("paged: its first column, in version 1", super::accepted(first));
 }
 
 pub fn add_proofs(plan: &mut Plan) {
@@ -89,6 +109,7 @@ pub fn add_proofs(plan: &mut Plan) {
     };
     let (mut whole, slot) = proof(&blob, 1);
     plan.valid("paged: the directory and one page", accepted(whole.clone()));
+    plan.invalid("not_listed", "paged: in version 1", super::accepted(whole.clone()));
     let mut moved = whole.clone();
     moved["page"]["offset"] = json!("8192");
     plan.invalid("wrong_root", "paged: the page at another offset", accepted(moved));

@@ -5,6 +5,7 @@ use larkspur_settlement::{Listings, NitroCertificate, PayloadProof, keccak, open
 use serde_json::{Value, json};
 
 use super::{ANCHOR, HEADER, Office, overwritten};
+use crate::cases::rollups::paged;
 use crate::cases::{bundle, flipped};
 use crate::file::Plan;
 use crate::input::{hex, noise};
@@ -26,7 +27,7 @@ impl Published {
         let others = (1..count).map(|index| index.to_string().into_bytes());
         let (all, mut blob) = (others.chain([payload.clone()]), Vec::new());
         pack(&Vec::from_iter(all.map(|bytes| Payload::new(bytes.into()))), &mut blob);
-        let listings = Listings::of_blob(SLOT, HEADER, &blob);
+        let listings = Listings::of_blob(SLOT, 2, HEADER, &blob);
         let proof = listings.prove(Digest::of(&payload)).expect("it is listed");
         Self { payload, proof, certificate: hex(Office::small(1).certify(listings.subject(), &[])) }
     }
@@ -65,13 +66,18 @@ pub fn listings() -> Plan {
     let payloads = [noise("one", 300), noise("two", 128), noise("three", 1)];
     let (blob, digest) = (bundle(&payloads), Digest::of(&payloads[2]).0);
     let mut plan = Plan::new(
-        json!({"slot": SLOT, "header_id": hex(HEADER.0), "blob": hex(&blob), "digest": hex(digest)}),
+        json!({"slot": SLOT, "version": 1, "header_id": hex(HEADER.0), "blob": hex(&blob), "digest": hex(digest)}),
     );
     let last = blob.len() - 1;
     plan.valid("three true listings", json!({}));
     plan.valid("a true listing beside a false one", json!({"/blob": flipped(&blob, last - 1)}));
     plan.valid("a payload that is listed twice", json!({"/blob": hex(bundle(&[&payloads[2]; 2]))}));
     plan.valid("a blob that is no bundle", json!({"/blob": "0x0102", "/digest": null}));
+    let paged = hex(paged::bundle(&["one", "two"]));
+    for version in [1, 2] {
+        let set = json!({"/version": version, "/blob": paged, "/digest": null});
+        plan.valid(&format!("a paged table in version {version}"), set);
+    }
     let mut unlisted = |name, set| plan.invalid("not_listed", name, set);
     unlisted("a false listing", json!({"/blob": flipped(&blob, last)}));
     unlisted("a listing that overruns the blob", json!({"/blob": hex(&blob[..last])}));
