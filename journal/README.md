@@ -126,6 +126,7 @@ since changed, which [Plain names](names.md) translates.
 - [One log of puts, and a status that follows from the ledger](a-log-of-puts.md)
 - [Three things that a gateway cannot know by itself](what-a-gateway-cannot-know.md)
 - [Tables of 65,536 payloads](paged-tables.md)
+- [Reading puts back](reading-back.md)
 - [An archive finds its own puts, and only a command names it](restores-without-guesses.md)
 - [The contract keeps every unexpired term](every-unexpired-term.md)
 - [One call decides whether a Nitro batch is invalid](nitro-validator.md)
