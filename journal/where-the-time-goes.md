@@ -103,6 +103,19 @@ The putting gateway took 61 to 74 ms for each MB, and the getting one 31 to 35. 
 **`line-rate` gave no result, so its 45 MB/s are not shown.** With `slots=15`, which is 38 s of load, it was stopped after 85 s in three runs, and after 150 s in a fourth at 34bce5ac. A client tries a payload for 60 s, so the first limit was too short to tell.
 The fourth run's logs, which were read after it was stopped, warn of late announcements, of slots that may have been denied, of blobs that were still coming when their slots ended, and three times that a gateway's notes failed. The cause was not found.
 
+**On a second machine of 32 cores it did run** (*real*, 34bce5ac, one run each). 64 validators, of which 21 are dead, have 2 s slots and a deadline of 3 s, and keep blobs for 30 s. The command is `bench/load line-rate slots=N offered_mb_s=R`.
+Every verdict was on time, and every payload was read back through the second gateway.
+
+| Offered, MB/s | Slots | Carried | Verdict: p50, p90, last, ms | Put to get: p50, p99, ms | CPU, ms for each MB: validator, putting gateway, builder | Busy cores |
+|---|---|---|---|---|---|---|
+| 20 | 10 | 20.0 | 713; 932; 943 | 2,314; 5,575 | 35; 32; 40 | 10.1 |
+| 32 | 10 | 34.5 | 1,074; 1,451; 1,500 | 2,672; 3,701 | 34; 37; 31 | 15.8 |
+| 32 | 150 | 32.0 | 986; 1,214; 1,638 | 2,730; 7,220 | 30; 41; 38 | 14.5 |
+| 45 | 10 | **38.8** | 1,594; 1,888; 1,912 | 3,987; **14,427** | 34; 53; 33 | 21.9 |
+
+At the roofline of 7 ms, the 11.6 copies of 45 MB/s would take under four cores (derived). At 45 the verdicts still had a second to spare, while the putting gateway's time in the kernel rose from 22 to 32 ms for each MB.
+So that gateway is the likely limit, which was not profiled. A validator sends 2.3 bytes for each that it keeps, and receives 1.4, probably because it sends to the dead too. Sockets dropped a million packets in the long run.
+
 ### Simulated
 
 *Simulated* at full size, with measured round trips and 34bce5ac as "after". The command is `larkspur sim FILE --until 4.1s --threads 8`, with seeds 73101, 73102 and 73103, and `hundred` ran uncut.

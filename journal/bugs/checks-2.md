@@ -43,4 +43,4 @@ At full scale with silence off, 72 of 126 members were on time (simulated, one s
 The scenario `crowded-liar` now passes at a grid of 64, and has lost its mark. Which change did that was not traced. The narrower racks still fail.
 
 That holds only in version 1, which `crowded-liar-v1` guards. In version 2, 10, 11 and 22 of 437 nodes miss where 5 may, so `crowded-liar` has its mark again. At that grid a strand is seven seeds and one of parity, where version 1 has six and none.
-That is 16% more bytes, and columns come 110 ms later. At full size the two versions send about the same. Giving seven seeds no parity has not been tried on the other scenarios, all of whose traces it would change.
+That is 16% more bytes, and columns come 110 ms later. At full size the two versions send about the same. Giving seven seeds no parity does not cure it: 5, 3 and 8 still miss.
